@@ -1,0 +1,50 @@
+package hypercube.core.report;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * What a query will shuffle, known before a row moves.
+ *
+ * @param fallbacks each join that is left to Spark, and why
+ * @param leftOut what these figures do not cover, such as a block whose input has yet to be computed
+ */
+public record Estimate(List<BlockEstimate> blocks, List<String> fallbacks, List<String> leftOut) {
+    public long rows() {
+        return sum(BlockEstimate::rows);
+    }
+
+    /** The figures under the names that JSON output gives them. */
+    public Map<String, Object> fields() {
+        var largest = blocks.stream().max(Comparator.comparingLong(BlockEstimate::rows));
+        var fields = new LinkedHashMap<String, Object>();
+        fields.put("cells", largest.map(BlockEstimate::cells).orElse(0));
+        fields.put("shares", largest.map(BlockEstimate::shares).orElse(Map.of()));
+        fields.put("estimated_rows", rows());
+        fields.put("estimated_worker_rows_max", sum(BlockEstimate::workerRowsMax));
+        fields.put("textbook_rows", sum(BlockEstimate::textbookRows));
+        fields.put("survey_bytes", sum(BlockEstimate::surveyBytes));
+        fields.put("survey_passes", sum(BlockEstimate::surveyPasses));
+        fields.put("fallbacks", fallbacks);
+        fields.put("left_out", leftOut);
+        fields.put("blocks", blocks.stream().map(BlockEstimate::fields).toList());
+        return fields;
+    }
+
+    /** The plan in an analyst's words. */
+    public String text() {
+        var text = new StringBuilder();
+        blocks.forEach(block -> text.append(block.text()));
+        fallbacks.forEach(join -> text.append("Left to Spark: ").append(join).append('\n'));
+        leftOut.forEach(
+                part -> text.append("Not in this estimate: ").append(part).append('\n'));
+        return text.isEmpty() ? "The query has no join.\n" : text.toString();
+    }
+
+    private long sum(ToLongFunction<BlockEstimate> figure) {
+        return blocks.stream().mapToLong(figure).sum();
+    }
+}

@@ -1,0 +1,37 @@
+package hypercube.core.report;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a query shuffled, beside its estimate.
+ *
+ * @param otherRows rows that Spark moved outside the cube; a broadcast row counts once for each executor
+ */
+public record Report(Estimate estimate, List<BlockReport> blocks, long otherRows) {
+    public long shuffledRows() {
+        return blocks.stream().mapToLong(BlockReport::rows).sum();
+    }
+
+    /** The estimate's fields and the ledger's, under the names that JSON output gives them. */
+    public Map<String, Object> fields() {
+        var fields = estimate.fields();
+        fields.put("shuffled_rows", shuffledRows());
+        fields.put(
+                "shuffled_bytes", blocks.stream().mapToLong(BlockReport::bytes).sum());
+        fields.put(
+                "worker_rows_max",
+                blocks.stream().mapToLong(BlockReport::workerRowsMax).sum());
+        fields.put(
+                "worker_rows_mean",
+                blocks.stream()
+                        .mapToDouble(block -> (double) block.rows() / block.workers())
+                        .sum());
+        fields.put("other_rows", otherRows);
+        fields.put(
+                "shuffle_rounds",
+                blocks.stream().mapToInt(BlockReport::round).max().orElse(0));
+        fields.put("ledgers", blocks.stream().map(BlockReport::fields).toList());
+        return fields;
+    }
+}

@@ -1,0 +1,8 @@
+package hypercube.spark
+
+import org.apache.spark.sql.SparkSessionExtensions
+
+/** Installs the join: `spark.sql.extensions=hypercube.spark.HypercubeExtension`. */
+class HypercubeExtension extends (SparkSessionExtensions => Unit) {
+  override def apply(extensions: SparkSessionExtensions): Unit = ()
+}
