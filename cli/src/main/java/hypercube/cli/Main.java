@@ -1,0 +1,48 @@
+package hypercube.cli;
+
+import java.util.Arrays;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The command line. Every command ends in one of the exit codes of {@link Failure.Kind}, or in 0. */
+@CommandLine.Command(
+        name = "hypercube",
+        description = "Runs a many-table join across many machines in one shuffle round.",
+        mixinStandardHelpOptions = true,
+        version = "hypercube 0.1.0",
+        exitCodeListHeading = "%nExit codes:%n",
+        exitCodeList = {
+            "0:Complete",
+            "1:Failed; nothing was published for what failed",
+            "2:Bad input: SQL, file, option or credentials",
+            "3:Refused for now, such as too few workers; try later",
+            "4:A load's outcome is unknown; repeat it with the same key"
+        },
+        subcommands = {CommandLine.HelpCommand.class})
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new Main())
+                .setExpandAtFiles(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setParameterExceptionHandler(Main::rejectArguments)
+                .execute(arguments));
+    }
+
+    private static int rejectArguments(ParameterException wrong, String[] arguments) {
+        var command = wrong.getCommandLine();
+        if (arguments.length == 0) {
+            command.usage(System.err);
+            return Failure.Kind.BAD_INPUT.exitCode();
+        }
+        var advice = wrong instanceof UnmatchedArgumentException unmatched
+                        && !unmatched.getSuggestions().isEmpty()
+                ? "Did you mean " + unmatched.getSuggestions().get(0) + "?"
+                : "See `" + command.getCommandSpec().qualifiedName() + " --help`.";
+        var failure = Failure.badInput("BAD_OPTION", wrong.getMessage() + ". " + advice);
+        return Console.of(Arrays.asList(arguments).contains("--json") ? Console.Style.JSON : Console.Style.TEXT)
+                .fail(failure);
+    }
+}
