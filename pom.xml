@@ -16,6 +16,7 @@
   <modules>
     <module>core</module>
     <module>spark</module>
+    <module>store</module>
     <module>cli</module>
   </modules>
 
