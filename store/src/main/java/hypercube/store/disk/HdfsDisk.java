@@ -1,0 +1,125 @@
+package hypercube.store.disk;
+
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.AccessControlException;
+
+/** A folder on HDFS, whose NameNode syncs each change of a name before it answers. */
+record HdfsDisk(Path root, Configuration hadoop) implements Disk {
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    @Override
+    public boolean exists(String name) throws IOException {
+        return hdfs().exists(path(name));
+    }
+
+    @Override
+    public byte[] read(String name) throws IOException {
+        try (InputStream in = hdfs().open(path(name))) {
+            return in.readAllBytes();
+        }
+    }
+
+    @Override
+    public List<Entry> list(String folder) throws IOException {
+        try {
+            return Arrays.stream(hdfs().listStatus(path(folder)))
+                    .map(file -> new Entry(file.getPath().getName(), Instant.ofEpochMilli(file.getModificationTime())))
+                    .toList();
+        } catch (FileNotFoundException absent) {
+            return List.of();
+        }
+    }
+
+    @Override
+    public Map<String, String[]> hosts(String folder) throws IOException {
+        Map<String, String[]> hosts = new HashMap<>();
+        for (var files = hdfs().listLocatedStatus(path(folder)); files.hasNext(); ) {
+            LocatedFileStatus file = files.next();
+            if (file.getLen() > 0) {
+                hosts.put(file.getPath().getName(), file.getBlockLocations()[0].getHosts());
+            }
+        }
+        return hosts;
+    }
+
+    @Override
+    public void makeFolder(String folder) throws IOException {
+        hdfs().mkdirs(path(folder));
+    }
+
+    /** SYNC_BLOCK makes each DataNode sync the block and its folder, whatever {@code synconclose} says. */
+    @Override
+    public OutputStream create(String name) throws IOException {
+        DistributedFileSystem hdfs = hdfs();
+        return hdfs.createNonRecursive(
+                path(name),
+                FsPermission.getFileDefault(),
+                EnumSet.of(CreateFlag.CREATE, CreateFlag.OVERWRITE, CreateFlag.SYNC_BLOCK),
+                BUFFER_BYTES,
+                hdfs.getDefaultReplication(root),
+                hdfs.getDefaultBlockSize(root),
+                null);
+    }
+
+    @Override
+    public void touch(String name) throws IOException {
+        hdfs().create(path(name)).close();
+    }
+
+    @Override
+    public boolean renameIfAbsent(String from, String to) throws IOException {
+        try {
+            hdfs().rename(path(from), path(to), Options.Rename.NONE);
+            return true;
+        } catch (FileAlreadyExistsException taken) {
+            return false;
+        }
+    }
+
+    /** Readers see another client's change before it is journalled. A later change is journalled after it. */
+    @Override
+    public void sync(String folder) throws IOException {
+        hdfs().setTimes(path(folder), System.currentTimeMillis(), -1);
+    }
+
+    /** A NameNode that was deposed while cut off still answers reads. It cannot journal a change. */
+    @Override
+    public void catchUp(String folder) throws IOException {
+        try {
+            sync(folder);
+        } catch (FileNotFoundException | AccessControlException unchangeable) {
+            // Reading goes on.
+        } catch (RemoteException failure) {
+            if (!failure.getClassName().endsWith(".SafeModeException")) {
+                throw failure;
+            }
+        }
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        hdfs().delete(path(name), true);
+    }
+
+    private DistributedFileSystem hdfs() throws IOException {
+        return (DistributedFileSystem) root.getFileSystem(hadoop);
+    }
+}

@@ -1,0 +1,153 @@
+package hypercube.store.disk;
+
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** A local folder. Hadoop's local file system neither syncs nor renames exclusively, so this goes straight to Java's. */
+final class LocalDisk implements Disk {
+    private final Path root;
+
+    LocalDisk(Path root) {
+        this.root = root.toAbsolutePath().normalize();
+    }
+
+    @Override
+    public org.apache.hadoop.fs.Path root() {
+        return new org.apache.hadoop.fs.Path("file", null, root.toString());
+    }
+
+    @Override
+    public boolean exists(String name) throws IOException {
+        try {
+            Files.getLastModifiedTime(root.resolve(name)); // Files.exists would take an I/O error for absence.
+            return true;
+        } catch (NoSuchFileException absent) {
+            return false;
+        }
+    }
+
+    @Override
+    public byte[] read(String name) throws IOException {
+        try (InputStream in = new FileInputStream(root.resolve(name).toFile())) {
+            return in.readAllBytes();
+        }
+    }
+
+    @Override
+    public List<Entry> list(String folder) throws IOException {
+        List<Entry> entries = new ArrayList<>();
+        for (Path child : children(root.resolve(folder))) {
+            try {
+                entries.add(new Entry(
+                        child.getFileName().toString(),
+                        Files.getLastModifiedTime(child).toInstant()));
+            } catch (NoSuchFileException deletedMeanwhile) {
+                // No longer an entry.
+            }
+        }
+        return entries;
+    }
+
+    @Override
+    public Map<String, String[]> hosts(String folder) {
+        return Map.of();
+    }
+
+    @Override
+    public void makeFolder(String folder) throws IOException {
+        Path path = Files.createDirectories(root.resolve(folder));
+        // Any ancestor may be new, and made by a process that died before it synced.
+        for (Path parent = path.getParent(); parent != null && Files.isWritable(parent); parent = parent.getParent()) {
+            sync(parent);
+        }
+    }
+
+    @Override
+    public OutputStream create(String name) throws IOException {
+        return new FileOutputStream(root.resolve(name).toFile()) {
+            @Override
+            public void close() throws IOException {
+                try {
+                    if (getFD().valid()) {
+                        getFD().sync();
+                    }
+                } finally {
+                    super.close();
+                }
+            }
+        };
+    }
+
+    @Override
+    public void touch(String name) throws IOException {
+        Path path = root.resolve(name);
+        Files.createDirectories(path.getParent());
+        new FileOutputStream(path.toFile()).close();
+    }
+
+    /** A hard link fails if its name exists, which rename(2) does not. */
+    @Override
+    public boolean renameIfAbsent(String from, String to) throws IOException {
+        try {
+            Files.createLink(root.resolve(to), root.resolve(from));
+        } catch (FileAlreadyExistsException taken) {
+            return false;
+        }
+        delete(from);
+        return true;
+    }
+
+    @Override
+    public void sync(String folder) throws IOException {
+        sync(root.resolve(folder));
+    }
+
+    @Override
+    public void catchUp(String folder) throws IOException {
+        if (Files.isWritable(root.resolve(folder))) {
+            sync(folder);
+        }
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        delete(root.resolve(name));
+    }
+
+    private static void sync(Path folder) throws IOException {
+        try (FileChannel channel = FileChannel.open(folder)) {
+            channel.force(true);
+        }
+    }
+
+    /** Unlike the libraries' recursive deletes, this one may race with another. */
+    private static void delete(Path path) throws IOException {
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            for (Path child : children(path)) {
+                delete(child);
+            }
+        }
+        Files.deleteIfExists(path);
+    }
+
+    private static List<Path> children(Path folder) throws IOException {
+        try (Stream<Path> children = Files.list(folder)) {
+            return children.toList();
+        } catch (NoSuchFileException absent) {
+            return List.of();
+        }
+    }
+}

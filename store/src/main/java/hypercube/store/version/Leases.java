@@ -1,0 +1,144 @@
+package hypercube.store.version;
+
+import hypercube.store.disk.Disk;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.concurrent.BasicThreadFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Claims that lapse when their holder dies: empty files named {@code leases/SUBJECT.SECONDS.HOLDER}, each good for so
+ * many seconds after it was last touched. Only the disk's clock is consulted, so the holders' clocks do not matter.
+ */
+public final class Leases {
+    private static final String FOLDER = "leases";
+    private static final Pattern NAME = Pattern.compile("([\\w-]+)\\.([0-9]{1,12})\\.([\\w-]+)");
+    private static final int RENEWALS_PER_TERM = 5;
+    private static final Logger LOG = LoggerFactory.getLogger(Leases.class);
+    private static final ScheduledThreadPoolExecutor RENEWER = new ScheduledThreadPoolExecutor(
+            1,
+            BasicThreadFactory.builder()
+                    .namingPattern("hypercube-leases")
+                    .daemon(true)
+                    .build());
+
+    static {
+        RENEWER.setRemoveOnCancelPolicy(true);
+    }
+
+    private final Disk disk;
+    private final Duration term;
+
+    /** @param term how long this process's claims outlive it */
+    public Leases(Disk disk, Duration term) {
+        this.disk = disk;
+        this.term = term;
+    }
+
+    /** A claim that this process renews until it is closed. */
+    final class Lease implements AutoCloseable {
+        private final String file;
+        private final Future<?> renewal;
+        private boolean closed;
+
+        private Lease(String file) {
+            long periodMillis = term.toMillis() / RENEWALS_PER_TERM;
+            this.file = file;
+            this.renewal =
+                    RENEWER.scheduleWithFixedDelay(this::renew, periodMillis, periodMillis, TimeUnit.MILLISECONDS);
+        }
+
+        private synchronized void renew() {
+            try {
+                if (!closed) {
+                    disk.touch(file);
+                }
+            } catch (IOException | RuntimeException failure) {
+                LOG.warn("Cannot write the lease {}; will try again", disk.path(file), failure);
+            }
+        }
+
+        @Override
+        public synchronized void close() {
+            closed = true;
+            renewal.cancel(false);
+            try {
+                disk.delete(file);
+            } catch (IOException failure) {
+                LOG.warn("Cannot delete the lease {}; it will lapse", disk.path(file), failure);
+            }
+        }
+    }
+
+    Lease take(String subject) throws IOException {
+        return new Lease(grant(subject, term, UUID.randomUUID().toString()));
+    }
+
+    /** Like {@link #take}, but if the disk cannot be written now, the claim starts when it can. */
+    Lease takeWhenPossible(String subject) {
+        Lease lease = new Lease(fileOf(subject, term, UUID.randomUUID().toString()));
+        lease.renew();
+        return lease;
+    }
+
+    /** Makes a claim that nobody renews, and returns its file. */
+    String grant(String subject, Duration length, String holder) throws IOException {
+        String file = fileOf(subject, length, holder);
+        disk.touch(file);
+        return file;
+    }
+
+    void revoke(String holder) throws IOException {
+        for (Disk.Entry entry : disk.list(FOLDER)) {
+            if (entry.name().endsWith("." + holder)) {
+                disk.delete(FOLDER + "/" + entry.name());
+            }
+        }
+    }
+
+    /** Whether there is a claim on the subject. Costs one listing if there is none. */
+    boolean claimed(String subject) throws IOException {
+        return disk.list(FOLDER).stream().anyMatch(entry -> entry.name().startsWith(subject + "."))
+                && subjects().contains(subject);
+    }
+
+    /** The subjects that are claimed now. Deletes the claims that have lapsed. */
+    Set<String> subjects() throws IOException {
+        String clock = grant("clock", term, UUID.randomUUID().toString());
+        List<Disk.Entry> entries = disk.list(FOLDER);
+        disk.delete(clock);
+        Instant now = entries.stream()
+                .filter(entry -> clock.endsWith("/" + entry.name()))
+                .map(Disk.Entry::modified)
+                .findAny()
+                .orElse(Instant.MIN);
+        Set<String> subjects = new HashSet<>();
+        for (Disk.Entry entry : entries) {
+            Matcher name = NAME.matcher(entry.name());
+            if (!name.matches()) {
+                continue;
+            }
+            if (entry.modified().plusSeconds(Long.parseLong(name.group(2))).isAfter(now)) {
+                subjects.add(name.group(1));
+            } else {
+                disk.delete(FOLDER + "/" + entry.name());
+            }
+        }
+        return subjects;
+    }
+
+    private static String fileOf(String subject, Duration length, String holder) {
+        return FOLDER + "/" + subject + "." + length.toSeconds() + "." + holder;
+    }
+}

@@ -1,0 +1,18 @@
+package hypercube.store.version;
+
+import java.util.regex.Pattern;
+
+/**
+ * A table's contents at one moment. They never change, so equal snapshots hold equal rows.
+ *
+ * @param metadata the Iceberg metadata file that lists them, relative to the store's folder
+ */
+public record Snapshot(String metadata, long rows) {
+    private static final Pattern IN_A_LOAD = Pattern.compile("data/[\\w-]+/[\\w-]+\\.metadata\\.json");
+
+    public Snapshot {
+        if (!IN_A_LOAD.matcher(metadata).matches() || rows < 0) {
+            throw new IllegalArgumentException("No snapshot has %d rows in %s".formatted(rows, metadata));
+        }
+    }
+}
