@@ -1,0 +1,142 @@
+package hypercube.store.table;
+
+import hypercube.store.disk.Disk;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.UUID;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.mapreduce.Job;
+import org.apache.parquet.hadoop.ParquetWriter;
+import org.apache.parquet.hadoop.api.WriteSupport;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.DelegatingPositionOutputStream;
+import org.apache.parquet.io.OutputFile;
+import org.apache.parquet.io.PositionOutputStream;
+import org.apache.spark.api.java.function.FlatMapFunction;
+import org.apache.spark.broadcast.Broadcast;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetUtils;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetWriteSupport;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.util.SerializableConfiguration;
+import scala.collection.immutable.Map$;
+
+/**
+ * The task that writes one partition of a load as synced Parquet files. Every attempt picks new names, and only the
+ * attempt that Spark accepts reports its files, so there is nothing to commit or rename.
+ */
+public record FileWriter(Broadcast<SerializableConfiguration> hadoop, String root, String folder, int rowGroupRows)
+        implements FlatMapFunction<Iterator<InternalRow>, Contents.File> {
+    /** Within one HDFS block, so that a whole file is on each machine that has its start. */
+    private static final long FILE_BYTES = 120 << 20;
+
+    private static final long ROW_GROUP_BYTES = 32 << 20;
+
+    /** Writes the rows on the executors. A small table gets small row groups, so that its scans still split evenly. */
+    public static Contents write(Dataset<Row> rows, long inputBytes, Disk disk, String folder) throws IOException {
+        var spark = rows.queryExecution().sparkSession();
+        SQLConf settings = spark.sessionState().conf();
+        Job job = Job.getInstance(spark.sessionState().newHadoopConf());
+        ParquetUtils.prepareWrite(settings, job, rows.schema(), new ParquetOptions(Map$.MODULE$.empty(), settings));
+        var hadoop = SerializableConfiguration.broadcast(spark.sparkContext(), job.getConfiguration());
+        int rowGroupRows = (int) Math.max(1 << 14, Math.min(1 << 18, inputBytes >> 13));
+        List<Contents.File> files = rows.queryExecution()
+                .toRdd()
+                .toJavaRDD()
+                .mapPartitions(new FileWriter(hadoop, disk.root().toString(), folder, rowGroupRows))
+                .collect();
+        return new Contents(rows.schema(), List.copyOf(files));
+    }
+
+    @Override
+    public Iterator<Contents.File> call(Iterator<InternalRow> rows) {
+        Configuration configuration = new Configuration(hadoop.value().value());
+        Disk disk = Disk.at(root, configuration);
+        List<Contents.File> files = new ArrayList<>();
+        try {
+            while (rows.hasNext()) {
+                files.add(writeFile(rows, disk, configuration));
+            }
+        } catch (IOException failure) {
+            throw disk.unavailable(failure);
+        }
+        return files.iterator();
+    }
+
+    private Contents.File writeFile(Iterator<InternalRow> rows, Disk disk, Configuration configuration)
+            throws IOException {
+        String name = folder + "/" + UUID.randomUUID() + ".parquet";
+        try (FSDataOutputStream out = new FSDataOutputStream(disk.create(name), null)) {
+            ParquetWriter<InternalRow> writer = new Builder(new Target(out))
+                    .withConf(configuration)
+                    .withCompressionCodec(CompressionCodecName.SNAPPY)
+                    .withRowGroupSize(ROW_GROUP_BYTES)
+                    .withRowGroupRowCountLimit(rowGroupRows)
+                    .build();
+            long count = 0;
+            try (writer) {
+                do {
+                    writer.write(rows.next());
+                } while ((++count % 1024 != 0 || writer.getDataSize() < FILE_BYTES) && rows.hasNext());
+            }
+            List<Long> rowGroups = writer.getFooter().getBlocks().stream()
+                    .map(BlockMetaData::getStartingPos)
+                    .toList();
+            return new Contents.File(name, count, out.getPos(), rowGroups);
+        }
+    }
+
+    /** Parquet's view of the stream. Closing it stays with us, so that a failed sync cannot go unnoticed. */
+    private record Target(FSDataOutputStream out) implements OutputFile {
+        @Override
+        public PositionOutputStream create(long blockSizeHint) {
+            return new DelegatingPositionOutputStream(out) {
+                @Override
+                public long getPos() {
+                    return out.getPos();
+                }
+
+                @Override
+                public void close() {}
+            };
+        }
+
+        @Override
+        public PositionOutputStream createOrOverwrite(long blockSizeHint) {
+            return create(blockSizeHint);
+        }
+
+        @Override
+        public boolean supportsBlockSize() {
+            return false;
+        }
+
+        @Override
+        public long defaultBlockSize() {
+            return 0;
+        }
+    }
+
+    private static final class Builder extends ParquetWriter.Builder<InternalRow, Builder> {
+        Builder(OutputFile file) {
+            super(file);
+        }
+
+        @Override
+        protected Builder self() {
+            return this;
+        }
+
+        @Override
+        protected WriteSupport<InternalRow> getWriteSupport(Configuration configuration) {
+            return new ParquetWriteSupport();
+        }
+    }
+}

@@ -1,0 +1,57 @@
+package hypercube.store.table;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Cuts a table's files into tasks of equal size, at row groups, so that every wave of tasks fills the cores. */
+public final class Splits {
+    /** Less than this is not worth a task. */
+    private static final long LEAST_TASK_BYTES = 1 << 20;
+
+    /** What opening a file costs, as bytes that could have been read instead. */
+    private static final long OPEN_BYTES = 1 << 16;
+
+    /** Whole row groups of one file. */
+    public record Range(Contents.File file, long start, long end) {}
+
+    private Splits() {}
+
+    /** The ranges of each task. Together they cover every row group once. */
+    public static List<List<Range>> of(List<Contents.File> files, int cores, long mostTaskBytes) {
+        double total =
+                files.stream().mapToLong(file -> file.bytes() + OPEN_BYTES).sum();
+        double waves = Math.ceil(total / cores / mostTaskBytes);
+        double taskBytes =
+                total / Math.min(waves * cores, Math.ceil(total / Math.min(LEAST_TASK_BYTES, mostTaskBytes)));
+
+        // Lay the files end to end; a row group goes to the task in which its middle falls.
+        List<List<Range>> tasks = new ArrayList<>();
+        long before = 0;
+        long lastTask = -1;
+        for (Contents.File file : files) {
+            before += OPEN_BYTES;
+            List<Long> starts = file.rowGroups();
+            for (int group = 0; group < starts.size(); group++) {
+                long start = starts.get(group);
+                long end = group + 1 < starts.size() ? starts.get(group + 1) : file.bytes();
+                long task = (long) ((before + (start + end) / 2) / taskBytes);
+                if (task != lastTask) {
+                    tasks.add(new ArrayList<>());
+                    lastTask = task;
+                }
+                extend(tasks.get(tasks.size() - 1), new Range(file, start, end));
+            }
+            before += file.bytes();
+        }
+        return tasks;
+    }
+
+    private static void extend(List<Range> task, Range next) {
+        int last = task.size() - 1;
+        if (last >= 0 && task.get(last).file() == next.file()) {
+            task.set(last, new Range(next.file(), task.get(last).start(), next.end()));
+        } else {
+            task.add(next);
+        }
+    }
+}
