@@ -1,0 +1,68 @@
+package hypercube.store.input;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.UnsupportedFileSystemException;
+
+/**
+ * The files that a path stands for: itself, those that its wildcards match, or all below it whose names start with
+ * neither a dot nor an underscore.
+ *
+ * @param folder present if the path is a folder, whose {@code column=value} subfolders then add columns
+ */
+record Listing(Optional<Path> folder, List<FileStatus> files) {
+    static Listing of(String location, Configuration hadoop) {
+        try {
+            Path path = new Path(location);
+            FileSystem system = path.getFileSystem(hadoop);
+            boolean literal = system.exists(path);
+            FileStatus[] matches = literal ? new FileStatus[] {system.getFileStatus(path)} : system.globStatus(path);
+            if (matches == null || matches.length == 0) {
+                throw new CodedException(ErrorCode.FILE_NOT_FOUND, location + " does not exist.");
+            }
+            List<FileStatus> files = new ArrayList<>();
+            for (FileStatus match : matches) {
+                if (literal || visible(match.getPath())) {
+                    collect(system, match, files);
+                }
+            }
+            if (files.isEmpty()) {
+                throw new CodedException(ErrorCode.FILE_NOT_FOUND, location + " holds no Parquet or CSV files.");
+            }
+            Optional<FileStatus> folder = Optional.of(matches[0]).filter(match -> literal && match.isDirectory());
+            return new Listing(folder.map(FileStatus::getPath), files);
+        } catch (IllegalArgumentException | FileNotFoundException | UnsupportedFileSystemException bad) {
+            throw new CodedException(
+                    ErrorCode.FILE_NOT_FOUND, "Cannot find '%s': %s".formatted(location, bad.getMessage()), bad);
+        } catch (IOException failure) {
+            throw Unreadable.file(location, failure);
+        }
+    }
+
+    private static void collect(FileSystem system, FileStatus entry, List<FileStatus> files) throws IOException {
+        if (entry.isFile()) {
+            files.add(entry);
+            return;
+        }
+        FileStatus[] children = system.listStatus(entry.getPath(), Listing::visible);
+        Arrays.sort(children);
+        for (FileStatus child : children) {
+            collect(system, child, files);
+        }
+    }
+
+    static boolean visible(Path path) {
+        String name = path.getName();
+        return !name.startsWith(".") && (!name.startsWith("_") || name.contains("="));
+    }
+}
