@@ -1,0 +1,156 @@
+package hypercube.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hypercube.store.disk.Disk;
+import hypercube.store.error.CodedException;
+import hypercube.store.table.Snapshots;
+import hypercube.store.version.Draft;
+import hypercube.store.version.History;
+import hypercube.store.version.Hold;
+import hypercube.store.version.Holds;
+import hypercube.store.version.Leases;
+import hypercube.store.version.Version;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.function.IOSupplier;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.SparkSession;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tables in numbered, immutable versions, in a local folder or on HDFS. Any number of threads and processes may use one
+ * store at once. Failures are {@link CodedException}s.
+ */
+public final class Store {
+    /** The Hadoop setting for how long a dead process's holds and half-done loads are respected. */
+    public static final String LEASE_SECONDS = "hypercube.lease.seconds";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+    private static final Map<Path, Store> OPEN = new ConcurrentHashMap<>();
+
+    private final Disk disk;
+    private final History history;
+    private final Leases leases;
+    private final Holds holds;
+    private final Snapshots snapshots;
+    private final Collector collector;
+
+    Store(Disk disk, Duration leaseTerm) {
+        this.disk = disk;
+        this.history = new History(disk);
+        this.leases = new Leases(disk, leaseTerm);
+        this.holds = new Holds(history, leases);
+        this.snapshots = new Snapshots(disk);
+        this.collector = new Collector(disk, holds, snapshots);
+    }
+
+    /** The store at a path or URL. A process has one for each, so that all of its sessions share the caches. */
+    public static Store at(String root, Configuration hadoop) {
+        Disk disk = Disk.at(root, hadoop);
+        return OPEN.computeIfAbsent(
+                disk.root(),
+                path -> new Store(
+                        disk, Duration.ofSeconds(hadoop.getTimeDuration(LEASE_SECONDS, 300, TimeUnit.SECONDS))));
+    }
+
+    /**
+     * Publishes one version, and returns only once it is durable. After a failure nothing has changed, unless its code is
+     * OUTCOME_UNKNOWN.
+     */
+    public Version load(SparkSession spark, Load load) {
+        return onDisk(() -> {
+            if (Draft.fenceDead(disk, leases)) {
+                collectIfPossible();
+            }
+            return new Loader(disk, history, leases, holds, snapshots).load(spark, load);
+        });
+    }
+
+    /** The versions that can be read, oldest first. */
+    public List<Version> versions() {
+        return onDisk(history::readable);
+    }
+
+    public Version version(long number) {
+        return onDisk(() -> history.readable(number));
+    }
+
+    /** Empty before the first load. Never older than a load that was acknowledged before the call. */
+    public Optional<Version> latest() {
+        return onDisk(history::latestVersion);
+    }
+
+    public Hold hold(long version) {
+        return onDisk(() -> holds.hold(version));
+    }
+
+    /** Empty before the first load. */
+    public Optional<Hold> holdLatest() {
+        return onDisk(holds::holdLatest);
+    }
+
+    /** Holds a version for a time from now, beyond the life of this process, unless its name is released first. */
+    public void keep(long version, String name, Duration length) {
+        onDisk(() -> {
+            holds.keep(version, holderNamed(name), length);
+            return null;
+        });
+    }
+
+    public void release(String name) {
+        onDisk(() -> {
+            holds.release(holderNamed(name));
+            return null;
+        });
+    }
+
+    /** Expires the versions that are due and not held; deletes their files, and what crashed loads left. */
+    public Expiry expire(Retention retention) {
+        return onDisk(() -> {
+            List<Long> expired = new ArrayList<>();
+            List<Long> held = new ArrayList<>();
+            for (Version version : retention.due(history.readable(), Instant.now())) {
+                (holds.tryExpire(version.number()) ? expired : held).add(version.number());
+            }
+            Draft.fenceDead(disk, leases);
+            return new Expiry(expired, held, collector.collect());
+        });
+    }
+
+    /** What the versions' snapshots consist of. */
+    public Snapshots snapshots() {
+        return snapshots;
+    }
+
+    /** Runs something that uses the disk, and turns its failure into a coded one. */
+    public <T> T onDisk(IOSupplier<T> action) {
+        try {
+            return action.get();
+        } catch (IOException failure) {
+            throw disk.unavailable(failure);
+        }
+    }
+
+    private void collectIfPossible() {
+        try {
+            collector.collect();
+        } catch (IOException | CodedException failure) {
+            LOG.warn("Cannot collect what a crashed load left; the next expiry will", failure);
+        }
+    }
+
+    private static String holderNamed(String name) {
+        return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString();
+    }
+}
