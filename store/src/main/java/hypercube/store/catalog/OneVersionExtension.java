@@ -1,0 +1,70 @@
+package hypercube.store.catalog;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import hypercube.store.version.Version;
+import java.util.Map;
+import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.SparkSessionExtensionsProvider;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import scala.runtime.AbstractPartialFunction;
+import scala.runtime.BoxedUnit;
+
+/**
+ * Binds all tables of a query to one version, just before it is optimised. Spark looks tables up one at a time, and a
+ * DataFrame or a view of one remembers them for as long as it lives, so an analysed plan can mix any number of versions.
+ */
+public final class OneVersionExtension implements SparkSessionExtensionsProvider {
+    /** Marks a relation as bound, so that planning a part of a running query again cannot move it on. */
+    private static final String BOUND = "hypercube.bound-to";
+
+    @Override
+    public BoxedUnit apply(SparkSessionExtensions extensions) {
+        extensions.injectPlanNormalizationRule(session -> new BindToOneVersion());
+        return BoxedUnit.UNIT;
+    }
+
+    private static final class BindToOneVersion extends Rule<LogicalPlan> {
+        @Override
+        public LogicalPlan apply(LogicalPlan query) {
+            return query.transformUpWithSubqueries(new Binding());
+        }
+    }
+
+    private static final class Binding extends AbstractPartialFunction<LogicalPlan, LogicalPlan> {
+        private Version version;
+
+        @Override
+        public boolean isDefinedAt(LogicalPlan plan) {
+            return plan instanceof DataSourceV2Relation relation
+                    && relation.table() instanceof SnapshotTable
+                    && !relation.options().containsKey(BOUND);
+        }
+
+        @Override
+        public LogicalPlan apply(LogicalPlan plan) {
+            DataSourceV2Relation relation = (DataSourceV2Relation) plan;
+            VersionCatalog catalog = (VersionCatalog) relation.catalog().get();
+            if (version == null) {
+                version = catalog.versionForQuery();
+            }
+            SnapshotTable analysed = (SnapshotTable) relation.table();
+            SnapshotTable bound = catalog.table(version, analysed.name())
+                    .filter(table -> table.schema().equals(relation.schema()))
+                    .orElseThrow(() -> new CodedException(
+                            ErrorCode.TABLE_CHANGED,
+                            "In version %d, %s does not have the columns that this query was built on; build it again."
+                                    .formatted(version.number(), analysed.name())));
+            return relation.copy(
+                    bound,
+                    relation.output(),
+                    relation.catalog(),
+                    relation.identifier(),
+                    new CaseInsensitiveStringMap(Map.of(BOUND, Long.toString(version.number()))),
+                    relation.timeTravelSpec());
+        }
+    }
+}

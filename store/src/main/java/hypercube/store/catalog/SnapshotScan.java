@@ -1,0 +1,159 @@
+package hypercube.store.catalog;
+
+import hypercube.store.table.Snapshots;
+import hypercube.store.table.Splits;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.paths.SparkPath;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.util.QuotingUtils;
+import org.apache.spark.sql.connector.expressions.aggregate.Aggregation;
+import org.apache.spark.sql.connector.read.Batch;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.PartitionReaderFactory;
+import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.connector.read.Statistics;
+import org.apache.spark.sql.connector.read.SupportsPushDownFilters;
+import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
+import org.apache.spark.sql.connector.read.SupportsReportStatistics;
+import org.apache.spark.sql.connector.read.VariantExtraction;
+import org.apache.spark.sql.execution.datasources.FilePartition;
+import org.apache.spark.sql.execution.datasources.PartitionedFile;
+import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetScan;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import scala.Option;
+import scala.collection.immutable.List$;
+import scala.collection.immutable.Map$;
+
+/**
+ * Reads a snapshot: Iceberg's metadata says which files, so nothing is listed, and Spark's own vectorised Parquet reader
+ * decodes them.
+ *
+ * @param hints filters by which the reader may skip pages; Spark tests the rows again
+ */
+record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hints)
+        implements Scan, Batch, SupportsReportStatistics {
+    /** No session setting may turn a lost or damaged file into a smaller answer. */
+    private static final CaseInsensitiveStringMap STRICT =
+            new CaseInsensitiveStringMap(Map.of("ignoreMissingFiles", "false", "ignoreCorruptFiles", "false"));
+
+    static final class Builder implements SupportsPushDownRequiredColumns, SupportsPushDownFilters {
+        private final SnapshotTable table;
+        private StructType columns;
+        private List<Filter> hints = List.of();
+
+        Builder(SnapshotTable table) {
+            this.table = table;
+            this.columns = table.schema();
+        }
+
+        @Override
+        public void pruneColumns(StructType required) {
+            columns = required;
+        }
+
+        /** Parquet tells -0.0 from 0.0 and SQL does not, so floating-point columns give no hints. */
+        @Override
+        public Filter[] pushFilters(Filter[] filters) {
+            Set<String> exact = Arrays.stream(table.schema().fields())
+                    .filter(field ->
+                            field.dataType() != DataTypes.DoubleType && field.dataType() != DataTypes.FloatType)
+                    .map(StructField::name)
+                    .map(QuotingUtils::quoteIfNeeded)
+                    .collect(Collectors.toSet());
+            hints = Arrays.stream(filters)
+                    .filter(filter -> exact.containsAll(List.of(filter.references())))
+                    .toList();
+            return filters;
+        }
+
+        @Override
+        public Filter[] pushedFilters() {
+            return hints.toArray(Filter[]::new);
+        }
+
+        @Override
+        public Scan build() {
+            return new SnapshotScan(table, columns, hints);
+        }
+    }
+
+    private record Size(OptionalLong sizeInBytes, OptionalLong numRows) implements Statistics {}
+
+    @Override
+    public Statistics estimateStatistics() {
+        long rows = table.snapshot().rows();
+        return new Size(OptionalLong.of(rows * Math.max(1, readSchema.defaultSize())), OptionalLong.of(rows));
+    }
+
+    @Override
+    public String description() {
+        return table.name() + " " + hints;
+    }
+
+    @Override
+    public Batch toBatch() {
+        return this;
+    }
+
+    @Override
+    public InputPartition[] planInputPartitions() {
+        int cores = SparkSession.active().sparkContext().defaultParallelism();
+        var tasks = Splits.of(table.contents().files(), cores, SQLConf.get().filesMaxPartitionBytes());
+        InputPartition[] partitions = new InputPartition[tasks.size()];
+        Arrays.setAll(partitions, index -> table.store().onDisk(() -> partition(index, tasks.get(index))));
+        return partitions;
+    }
+
+    private FilePartition partition(int index, List<Splits.Range> ranges) throws IOException {
+        Snapshots snapshots = table.store().snapshots();
+        List<PartitionedFile> files = new ArrayList<>();
+        for (Splits.Range range : ranges) {
+            files.add(new PartitionedFile(
+                    InternalRow.empty(),
+                    SparkPath.fromPath(snapshots.pathOf(range.file())),
+                    range.start(),
+                    range.end() - range.start(),
+                    snapshots.hostsOf(range.file()),
+                    0,
+                    range.file().bytes(),
+                    Map$.MODULE$.empty()));
+        }
+        return new FilePartition(index, files.toArray(PartitionedFile[]::new));
+    }
+
+    @Override
+    public PartitionReaderFactory createReaderFactory() {
+        SparkSession spark = SparkSession.active();
+        Configuration hadoop = spark.sessionState().newHadoopConf();
+        hadoop.setBoolean("parquet.page.verify-checksum.enabled", true);
+        // Only the reader is borrowed from this scan, so it needs no index of files.
+        return new ParquetScan(
+                        spark,
+                        hadoop,
+                        null,
+                        table.schema(),
+                        readSchema,
+                        new StructType(),
+                        hints.toArray(Filter[]::new),
+                        STRICT,
+                        Option.<Aggregation>empty(),
+                        List$.MODULE$.empty(),
+                        List$.MODULE$.empty(),
+                        new VariantExtraction[0])
+                .createReaderFactory();
+    }
+}

@@ -1,0 +1,40 @@
+package hypercube.store.catalog;
+
+import hypercube.store.Store;
+import hypercube.store.table.Contents;
+import hypercube.store.version.Snapshot;
+import java.util.Map;
+import java.util.Set;
+import org.apache.spark.sql.connector.catalog.SupportsRead;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.read.ScanBuilder;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/** A snapshot as a read-only Spark table. Two are equal exactly when they are the same data, in any session. */
+record SnapshotTable(Store store, String name, Snapshot snapshot) implements SupportsRead {
+    Contents contents() {
+        return store.onDisk(() -> store.snapshots().read(snapshot));
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    public StructType schema() {
+        return contents().schema();
+    }
+
+    @Override
+    public Set<TableCapability> capabilities() {
+        return Set.of(TableCapability.BATCH_READ);
+    }
+
+    @Override
+    public Map<String, String> properties() {
+        return Map.of("hypercube.snapshot", snapshot.metadata(), "hypercube.rows", Long.toString(snapshot.rows()));
+    }
+
+    @Override
+    public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
+        return new SnapshotScan.Builder(this);
+    }
+}

@@ -1,0 +1,181 @@
+package hypercube.store.catalog;
+
+import hypercube.store.Store;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import hypercube.store.version.Hold;
+import hypercube.store.version.Version;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.analysis.NoSuchFunctionException;
+import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
+import org.apache.spark.sql.connector.catalog.FunctionCatalog;
+import org.apache.spark.sql.connector.catalog.Identifier;
+import org.apache.spark.sql.connector.catalog.Table;
+import org.apache.spark.sql.connector.catalog.TableCatalog;
+import org.apache.spark.sql.connector.catalog.TableChange;
+import org.apache.spark.sql.connector.catalog.TableInfo;
+import org.apache.spark.sql.connector.catalog.functions.UnboundFunction;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/**
+ * Shows a session the tables of one version, read-only: the version that the thread is {@linkplain #reading reading},
+ * else that of the setting {@value #VERSION}, else the latest. {@link OneVersionExtension} makes the choice stick for a
+ * whole query. A subclass may add procedures.
+ */
+public class VersionCatalog implements TableCatalog, FunctionCatalog {
+    public static final String NAME = "hypercube";
+    public static final String VERSION = "spark.hypercube.version";
+    private static final ThreadLocal<Version> OF_THREAD = new ThreadLocal<>();
+
+    private Store store;
+    private volatile OptionalLong lastRead = OptionalLong.empty();
+
+    /** The Spark settings that make a catalog over this store the default one. */
+    public static Map<String, String> settings(String root, Class<? extends VersionCatalog> catalog) {
+        String prefix = "spark.sql.catalog." + NAME;
+        return Map.of(prefix, catalog.getName(), prefix + ".root", root, "spark.sql.defaultCatalog", NAME);
+    }
+
+    public static VersionCatalog of(SparkSession session) {
+        return (VersionCatalog)
+                session.withActive(() -> session.sessionState().catalogManager().catalog(NAME));
+    }
+
+    /** Runs an action whose queries, as far as this thread plans them, all read the held version. */
+    public static <T> T reading(Hold hold, Supplier<T> action) {
+        Version outer = OF_THREAD.get();
+        OF_THREAD.set(hold.version());
+        try {
+            return action.get();
+        } finally {
+            OF_THREAD.set(outer);
+        }
+    }
+
+    @Override
+    public void initialize(String name, CaseInsensitiveStringMap options) {
+        store = Store.at(
+                options.get("root"), SparkSession.active().sparkContext().hadoopConfiguration());
+    }
+
+    public Store store() {
+        return store;
+    }
+
+    /** Holds the version that a query of this session would read now. Empty before the first load. */
+    public Optional<Hold> hold(SparkSession session) {
+        return hold(session.sessionState().conf());
+    }
+
+    /** The version that this session's latest query over the store's tables read. */
+    public OptionalLong lastRead() {
+        return lastRead;
+    }
+
+    /** The version to read now. It stays held for as long as a query that starts soon runs. */
+    Optional<Version> version() {
+        return Optional.ofNullable(OF_THREAD.get()).or(() -> hold(SQLConf.get()).map(RunningQueries::cover));
+    }
+
+    Version versionForQuery() {
+        Version version = version().orElseThrow();
+        lastRead = OptionalLong.of(version.number());
+        return version;
+    }
+
+    Optional<SnapshotTable> table(Version version, String name) {
+        return Optional.ofNullable(version.tables().get(name))
+                .map(snapshot -> new SnapshotTable(store, name, snapshot));
+    }
+
+    private Optional<Hold> hold(SQLConf settings) {
+        String chosen = settings.getConfString(VERSION, "").strip();
+        if (chosen.isEmpty() || chosen.equalsIgnoreCase("latest")) {
+            return store.holdLatest();
+        }
+        if (!chosen.matches("-?[0-9]{1,18}")) {
+            throw new CodedException(
+                    ErrorCode.UNKNOWN_VERSION, "%s must be a number or 'latest', not '%s'.".formatted(VERSION, chosen));
+        }
+        return Optional.of(store.hold(Long.parseLong(chosen)));
+    }
+
+    @Override
+    public String name() {
+        return NAME;
+    }
+
+    @Override
+    public Identifier[] listTables(String[] namespace) {
+        return version().filter(version -> namespace.length == 0).stream()
+                .flatMap(version -> version.tables().keySet().stream())
+                .map(table -> Identifier.of(namespace, table))
+                .toArray(Identifier[]::new);
+    }
+
+    @Override
+    public Table loadTable(Identifier table) throws NoSuchTableException {
+        if (table.namespace().length > 0) {
+            throw new NoSuchTableException(table);
+        }
+        return version()
+                .flatMap(version -> table(version, table.name().toLowerCase(Locale.ROOT)))
+                .orElseThrow(() -> new NoSuchTableException(table));
+    }
+
+    @Override
+    public Table loadTable(Identifier table, String version) {
+        throw oneVersionOnly();
+    }
+
+    @Override
+    public Table loadTable(Identifier table, long timestamp) {
+        throw oneVersionOnly();
+    }
+
+    @Override
+    public Table createTable(Identifier table, TableInfo info) {
+        throw readOnly();
+    }
+
+    @Override
+    public Table alterTable(Identifier table, TableChange... changes) {
+        throw readOnly();
+    }
+
+    @Override
+    public boolean dropTable(Identifier table) {
+        throw readOnly();
+    }
+
+    @Override
+    public void renameTable(Identifier from, Identifier to) {
+        throw readOnly();
+    }
+
+    @Override
+    public Identifier[] listFunctions(String[] namespace) {
+        return new Identifier[0];
+    }
+
+    /** There are none, but saying so lets Spark report a misspelt function as such. */
+    @Override
+    public UnboundFunction loadFunction(Identifier function) throws NoSuchFunctionException {
+        throw new NoSuchFunctionException(function);
+    }
+
+    private static CodedException oneVersionOnly() {
+        return new CodedException(
+                ErrorCode.BAD_SQL, "A query reads one version of all tables; choose it with SET " + VERSION + ".");
+    }
+
+    private static CodedException readOnly() {
+        return new CodedException(ErrorCode.FORBIDDEN, "Tables change only by a load. A temporary view may serve.");
+    }
+}

@@ -1,0 +1,95 @@
+package hypercube.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.store.catalog.OneVersionExtension;
+import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import hypercube.store.version.Version;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.function.Executable;
+
+/** A store, a session that queries it, and a folder for the files to load. */
+record Fixture(Path folder, Store store, SparkSession spark) {
+    static final SparkSession SPARK = SparkSession.builder()
+            .master("local[2]")
+            .config("spark.ui.enabled", false)
+            .config("spark.driver.host", "127.0.0.1")
+            .config("spark.sql.shuffle.partitions", 2)
+            .config("spark.sql.extensions", OneVersionExtension.class.getName())
+            .getOrCreate();
+
+    static Fixture in(Path folder) {
+        return at(folder.resolve("store").toString(), folder);
+    }
+
+    static Fixture at(String root, Path folder) {
+        SparkSession spark = SPARK.newSession();
+        VersionCatalog.settings(root, VersionCatalog.class).forEach(spark.conf()::set);
+        return new Fixture(folder, VersionCatalog.of(spark).store(), spark);
+    }
+
+    /** @param sources each TABLE=PATH */
+    static Load request(Load.Mode mode, String key, String... sources) {
+        return new Load(
+                mode,
+                Optional.ofNullable(key),
+                Arrays.stream(sources)
+                        .map(source -> source.split("=", 2))
+                        .map(parts -> new Load.Source(parts[0], parts[1]))
+                        .toList());
+    }
+
+    static void assertFails(ErrorCode code, String words, Executable action) {
+        Exception thrown = assertThrows(Exception.class, action);
+        CodedException failure = CodedException.in(thrown).orElseThrow(() -> new AssertionError(thrown));
+        assertEquals(code, failure.code(), failure::getMessage);
+        assertTrue(failure.reason().contains(words), failure::getMessage);
+    }
+
+    Version replace(String... sources) {
+        return store.load(spark, request(Load.Mode.REPLACE, null, sources));
+    }
+
+    Version append(String... sources) {
+        return store.load(spark, request(Load.Mode.APPEND, null, sources));
+    }
+
+    Path csv(String text) {
+        try {
+            return Files.writeString(folder.resolve(UUID.randomUUID() + ".csv"), text);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    Path parquet(String query) {
+        Path path = folder.resolve(UUID.randomUUID().toString());
+        SPARK.sql(query).write().parquet(path.toString());
+        return path;
+    }
+
+    /** The rows as sorted text. */
+    List<String> rows(String query) {
+        return spark.sql(query).collectAsList().stream()
+                .map(Row::toString)
+                .sorted()
+                .toList();
+    }
+
+    List<Long> numbers() {
+        return store.versions().stream().map(Version::number).toList();
+    }
+}

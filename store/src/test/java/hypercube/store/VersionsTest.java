@@ -1,0 +1,104 @@
+package hypercube.store;
+
+import static hypercube.store.Fixture.assertFails;
+import static hypercube.store.Fixture.request;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.error.ErrorCode;
+import hypercube.store.version.Hold;
+import hypercube.store.version.Version;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.spark.sql.AnalysisException;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.connector.catalog.Identifier;
+import org.apache.spark.sql.connector.catalog.Table;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class VersionsTest {
+    private Fixture it;
+
+    @BeforeEach
+    void loadTwoTables(@TempDir Path folder) {
+        it = Fixture.in(folder);
+        it.replace("a=" + it.csv("x\n1\n"), "B=" + it.csv("x\n1\n"));
+    }
+
+    @Test
+    void appendsReplacesAndCarriesOver() {
+        Version appended = it.append("a=" + it.csv("X\n2\n"), "a=" + it.csv("x\n3\n"));
+        it.replace("b=" + it.csv("y\nnew\n"));
+        assertEquals(3, appended.tables().get("a").rows());
+        assertEquals(List.of(1L, 2L, 3L), it.numbers());
+        assertEquals(List.of("[1,new]", "[2,new]", "[3,new]"), it.rows("SELECT * FROM A, b"));
+        it.spark().conf().set(VersionCatalog.VERSION, 1);
+        assertEquals(List.of("[1,1]"), it.rows("SELECT * FROM a, b"));
+        it.spark().conf().set(VersionCatalog.VERSION, 4);
+        assertFails(ErrorCode.UNKNOWN_VERSION, "no version 4; the latest is 3", () -> it.rows("SELECT * FROM a"));
+    }
+
+    @Test
+    void aRepeatedKeyReturnsTheFirstVersionWithoutLookingAtTheFiles() {
+        Version first = it.store().load(it.spark(), request(Load.Mode.APPEND, "day 1", "a=" + it.csv("x\n2\n")));
+        assertEquals(first, it.store().load(it.spark(), request(Load.Mode.APPEND, "day 1", "a=gone.csv")));
+        assertEquals(List.of(1L, 2L), it.numbers());
+    }
+
+    @Test
+    void aQueryNeverMixesVersionsThoughItsPartsWereBuiltOnSeveral() {
+        Dataset<Row> early = it.spark().table("a");
+        early.createOrReplaceTempView("early");
+        it.replace("a=" + it.csv("x\n2\n"), "b=" + it.csv("x\n2\n"));
+        assertEquals(
+                "[[2,2]]",
+                early.crossJoin(it.spark().table("b")).collectAsList().toString());
+        assertEquals(List.of("[2,2]"), it.rows("SELECT (SELECT max(x) FROM early), x FROM a"));
+        assertEquals(2, VersionCatalog.of(it.spark()).lastRead().orElseThrow());
+        try (Hold first = it.store().hold(1)) {
+            assertEquals(List.of("[1,1]"), VersionCatalog.reading(first, () -> it.rows("SELECT * FROM a, b")));
+        }
+        it.replace("a=" + it.csv("x\ntext\n"));
+        assertFails(
+                ErrorCode.TABLE_CHANGED, "In version 3, a", () -> early.limit(1).collectAsList());
+    }
+
+    @Test
+    void tablesAreEqualExactlyWhenTheirDataIs() throws Exception {
+        Table a = table(it, "a");
+        Table b = table(it, "b");
+        it.append("b=" + it.csv("x\n2\n"));
+        Fixture other = Fixture.in(it.folder());
+        assertEquals(a, table(other, "a"));
+        assertNotEquals(b, table(other, "b"));
+        assertNotEquals(
+                b.properties().get("hypercube.snapshot"),
+                table(other, "b").properties().get("hypercube.snapshot"));
+    }
+
+    @Test
+    void theCatalogIsReadOnlyAndOtherwiseOrdinary() {
+        assertEquals(List.of("[,a,false]", "[,b,false]"), it.rows("SHOW TABLES"));
+        assertEquals(List.of("[x,bigint,null]"), it.rows("DESCRIBE a"));
+        assertFails(ErrorCode.FORBIDDEN, "only by a load", () -> it.rows("DROP TABLE a"));
+        assertFails(ErrorCode.FORBIDDEN, "only by a load", () -> it.rows("CREATE TABLE c AS SELECT 1 AS x"));
+        assertFails(ErrorCode.BAD_SQL, "one version", () -> it.rows("SELECT * FROM a VERSION AS OF 1"));
+        assertThrows(AnalysisException.class, () -> it.rows("INSERT INTO a VALUES (5)"));
+        assertTrue(assertThrows(AnalysisException.class, () -> it.rows("SELECT * FROM c"))
+                .getMessage()
+                .contains("TABLE_OR_VIEW_NOT_FOUND"));
+        assertTrue(assertThrows(AnalysisException.class, () -> it.rows("SELECT nosuch(x) FROM a"))
+                .getMessage()
+                .contains("UNRESOLVED_ROUTINE"));
+    }
+
+    private static Table table(Fixture in, String name) throws Exception {
+        return VersionCatalog.of(in.spark()).loadTable(Identifier.of(new String[0], name));
+    }
+}
