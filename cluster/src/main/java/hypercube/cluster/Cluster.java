@@ -1,0 +1,85 @@
+package hypercube.cluster;
+
+import hypercube.cluster.layout.Layout;
+import hypercube.cluster.layout.Machine;
+import hypercube.cluster.layout.Role;
+import hypercube.cluster.report.Peers;
+import hypercube.cluster.report.Status;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A cluster as its operator sees it, from any machine that has its file and can reach its nodes. */
+public final class Cluster {
+    private static final Duration LONGEST_START = Duration.ofMinutes(5);
+    private static final Duration LONGEST_MENDING = Duration.ofMinutes(2);
+    private static final Duration BETWEEN_NOTES = Duration.ofSeconds(10);
+
+    private final Layout layout;
+    private final Peers peers;
+
+    public Cluster(Layout layout) {
+        this.layout = layout;
+        this.peers = new Peers(layout);
+    }
+
+    public Status status() {
+        return new Status(layout, peers.reports(layout.machines()));
+    }
+
+    /**
+     * Makes a new, empty file system, provided that every machine which could remember an old one is here and does
+     * not. Returns false, having changed nothing, if one does.
+     */
+    public boolean format() throws InterruptedException {
+        List<Machine> founders = Stream.concat(layout.with(Role.JOURNAL).stream(), layout.with(Role.NAMENODE).stream())
+                .distinct()
+                .toList();
+        var deadline = Instant.now().plus(layout.patience().multipliedBy(6));
+        while (true) {
+            var reports = peers.reports(founders);
+            if (reports.values().stream().anyMatch(report -> report.formatted())) {
+                return false;
+            }
+            if (reports.size() == founders.size() && peers.found(founders).equals(founders)) {
+                return true;
+            }
+            if (Instant.now().isAfter(deadline)) {
+                throw new CodedException(
+                        ErrorCode.CLUSTER_NOT_READY,
+                        "formatting needs the nodes of %s, but only %s answered. Are they running, with the same secrets?"
+                                .formatted(founders, reports.keySet()));
+            }
+            Thread.sleep(layout.pulse().toMillis());
+        }
+    }
+
+    /** Waits until queries can run, and then a while longer for the cluster to be whole. Says what it waits for. */
+    public Status await(Consumer<String> notes) throws InterruptedException {
+        var deadline = Instant.now().plus(LONGEST_START);
+        var nextNote = Instant.now().plus(BETWEEN_NOTES);
+        for (boolean wasReady = false; ; Thread.sleep(2 * layout.pulse().toMillis())) {
+            var status = status();
+            var now = Instant.now();
+            if (status.ready() && !wasReady) {
+                wasReady = true;
+                deadline = now.plus(LONGEST_MENDING);
+            }
+            if (status.whole() || status.ready() && now.isAfter(deadline)) {
+                return status;
+            }
+            if (now.isAfter(deadline)) {
+                throw new CodedException(
+                        ErrorCode.CLUSTER_NOT_READY, "the cluster cannot run queries yet: " + status.firstProblems());
+            }
+            if (now.isAfter(nextNote) && !status.problems().isEmpty()) {
+                nextNote = now.plus(BETWEEN_NOTES);
+                notes.accept("Waiting: " + status.firstProblems());
+            }
+        }
+    }
+}

@@ -1,0 +1,163 @@
+package hypercube.cluster.config;
+
+import hypercube.cluster.layout.Layout;
+import hypercube.cluster.layout.Machine;
+import hypercube.cluster.layout.Port;
+import hypercube.cluster.layout.Role;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import org.apache.hadoop.conf.Configuration;
+
+/** HDFS, set up to lose nothing that it has acknowledged and to wait for no machine for long. */
+public final class HdfsSettings {
+    /** The name of the file system, of its journal, and of its election in ZooKeeper. */
+    public static final String SERVICE = "hypercube";
+
+    public static final String URL = "hdfs://" + SERVICE;
+
+    private final Site site;
+    private final Layout layout;
+    private final Duration patience;
+    private final Settings settings = new Settings();
+
+    private HdfsSettings(Site site) {
+        this.site = site;
+        this.layout = site.layout();
+        this.patience = layout.patience();
+    }
+
+    static Settings of(Site site) {
+        var hdfs = new HdfsSettings(site);
+        hdfs.nameTheLeaders();
+        hdfs.placeThisMachine();
+        hdfs.keepWhatIsAcknowledged();
+        hdfs.noticeSilence();
+        hdfs.mendQuickly();
+        hdfs.admitOnlyTheCluster();
+        return hdfs.settings.setAll(site.layout().hadoopSettings());
+    }
+
+    /** For a client that would rather ask again itself than wait. */
+    public static Configuration impatientClient(Site site) {
+        return of(site).set(
+                        "dfs.client.failover.max.attempts",
+                        site.layout().with(Role.NAMENODE).size())
+                .set("dfs.client.failover.sleep.base.millis", 1)
+                .set("dfs.client.retry.max.attempts", 1)
+                .addTo(new Configuration());
+    }
+
+    private void nameTheLeaders() {
+        var namenodes = layout.with(Role.NAMENODE);
+        var journals = layout.endpoints(Role.JOURNAL, Port.JOURNAL).replace(',', ';');
+        settings.set("fs.defaultFS", URL)
+                .set("dfs.nameservices", SERVICE)
+                .set(
+                        "dfs.ha.namenodes." + SERVICE,
+                        namenodes.stream().map(this::id).collect(Collectors.joining(",")))
+                .set("dfs.namenode.shared.edits.dir", "qjournal://" + journals + "/" + SERVICE)
+                .set(
+                        "dfs.client.failover.proxy.provider." + SERVICE,
+                        "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider")
+                .set("dfs.ha.automatic-failover.enabled", true)
+                .set("ha.zookeeper.quorum", layout.endpoints(Role.ZOOKEEPER, Port.ZOOKEEPER))
+                // The journals' epochs already shut a deposed NameNode out.
+                .set("dfs.ha.fencing.methods", "shell(true)");
+        for (var namenode : namenodes) {
+            var suffix = SERVICE + "." + id(namenode);
+            settings.set("dfs.namenode.rpc-address." + suffix, layout.endpoint(namenode, Port.NAMENODE))
+                    .set("dfs.namenode.http-address." + suffix, layout.endpoint(namenode, Port.NAMENODE_WEB));
+        }
+    }
+
+    private String id(Machine namenode) {
+        return "nn" + layout.with(Role.NAMENODE).indexOf(namenode);
+    }
+
+    private void placeThisMachine() {
+        var folders = site.folders();
+        settings.set("hadoop.tmp.dir", folders.scratch().resolve("tmp"))
+                .set("hadoop.rpc.socket.factory.class.default", OwnAddressSockets.class.getName())
+                .set("dfs.journalnode.edits.dir", folders.of(Role.JOURNAL))
+                .set("dfs.journalnode.rpc-address", site.endpoint(Port.JOURNAL))
+                .set("dfs.journalnode.http-address", site.endpoint(Port.JOURNAL_WEB))
+                .set("dfs.journalnode.http-bind-host", site.machine().address())
+                .set("dfs.namenode.name.dir", folders.of(Role.NAMENODE).toUri())
+                .set("dfs.namenode.handler.count", 10 + layout.machines().size() / 10)
+                .set("dfs.namenode.datanode.registration.ip-hostname-check", false)
+                .set("dfs.ha.zkfc.port", layout.port(Port.FAILOVER))
+                .set("dfs.datanode.data.dir", folders.of(Role.DATANODE).toUri())
+                .set("dfs.datanode.hostname", site.machine().address())
+                .set("dfs.datanode.address", site.endpoint(Port.DATANODE))
+                .set("dfs.datanode.ipc.address", site.endpoint(Port.DATANODE_CONTROL))
+                .set("dfs.datanode.http.address", site.endpoint(Port.DATANODE_WEB))
+                .set("ipc.server.listen.queue.size", 4096);
+        if (layout.with(Role.NAMENODE).contains(site.machine())) {
+            settings.set("dfs.nameservice.id", SERVICE).set("dfs.ha.namenode.id", id(site.machine()));
+        }
+    }
+
+    /** A file is closed only when two machines have synced each block. A third copy follows, or is made later. */
+    private void keepWhatIsAcknowledged() {
+        settings.set("dfs.replication", 3)
+                .set("dfs.namenode.replication.min", 2)
+                .set("dfs.datanode.synconclose", true)
+                .set("dfs.client.block.write.replace-datanode-on-failure.best-effort", true)
+                .set("dfs.client.block.write.replace-datanode-on-failure.min-replication", 2)
+                .set("dfs.client.block.write.retries", 6)
+                .set("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 10)
+                .set("dfs.client.block.write.locateFollowingBlock.max.delay.ms", 2000)
+                .set("dfs.client.block.write.locateFollowingBlock.retries", 25)
+                .set("dfs.namenode.safemode.replication.min", 1)
+                .set("dfs.namenode.safemode.min.datanodes", 2)
+                .set("dfs.namenode.safemode.extension", 0);
+    }
+
+    private void noticeSilence() {
+        var half = patience.dividedBy(2);
+        settings.millis("ha.zookeeper.session-timeout.ms", half)
+                .millis("ha.health-monitor.rpc-timeout.ms", patience)
+                .millis("ha.failover-controller.graceful-fence.rpc-timeout.ms", patience.dividedBy(10))
+                .set("ha.failover-controller.graceful-fence.connection.retries", 0)
+                .set("ha.health-monitor.connect-retry-interval.ms", 200)
+                .set("ha.health-monitor.sleep-after-disconnect.ms", 200)
+                .millis("ipc.client.rpc-timeout.ms", half)
+                .millis("ipc.ping.interval", half)
+                .millis("ipc.client.connect.timeout", patience.dividedBy(4))
+                .set("ipc.client.connect.max.retries", 1)
+                .set("ipc.client.connect.max.retries.on.timeouts", 1)
+                .millis("dfs.client.socket-timeout", half)
+                .millis("dfs.datanode.socket.write.timeout", patience.multipliedBy(6))
+                .set("dfs.client.retry.window.base", 1000)
+                .set("dfs.client.failover.max.attempts", 24)
+                .set("dfs.client.failover.sleep.base.millis", 200)
+                .millis("dfs.client.failover.sleep.max.millis", patience.dividedBy(8))
+                .millis("dfs.client.write.exclude.nodes.cache.expiry.interval.millis", patience.multipliedBy(3))
+                .set("dfs.heartbeat.interval", "1s")
+                .millis("dfs.namenode.stale.datanode.interval", half)
+                .set("dfs.namenode.avoid.read.stale.datanode", true)
+                .set("dfs.namenode.avoid.write.stale.datanode", true)
+                // A silent DataNode's blocks are copied anew after twice this, and ten heartbeats.
+                .millis("dfs.namenode.heartbeat.recheck-interval", patience);
+    }
+
+    private void mendQuickly() {
+        settings.set("dfs.journalnode.sync.interval", 1000)
+                .set("dfs.ha.tail-edits.period", "5s")
+                .set("dfs.ha.log-roll.period", "60s")
+                .set("dfs.namenode.redundancy.interval.seconds", "1s")
+                .set("dfs.namenode.redundancy.considerLoad", false)
+                .set("dfs.namenode.replication.work.multiplier.per.iteration", 32)
+                .set("dfs.namenode.replication.max-streams", 32)
+                .set("dfs.namenode.replication.max-streams-hard-limit", 64)
+                .set("dfs.namenode.reconstruction.pending.timeout-sec", patience.toSeconds() * 3)
+                .set("dfs.namenode.max.full.block.report.leases", 64)
+                .millis("dfs.namenode.full.block.report.lease.length.ms", patience.multipliedBy(3));
+    }
+
+    /** Without Kerberos a user's name proves nothing, so access goes by machine. See docs/security.md. */
+    private void admitOnlyTheCluster() {
+        settings.set("dfs.permissions.enabled", false)
+                .set("hadoop.security.group.mapping", "org.apache.hadoop.security.NullGroupsMapping");
+    }
+}

@@ -1,0 +1,87 @@
+package hypercube.cluster.config;
+
+import hypercube.cluster.layout.Machine;
+import hypercube.cluster.layout.Port;
+import hypercube.cluster.layout.Role;
+
+/** Spark's masters and workers, and the gateways that drive them. */
+public final class SparkSettings {
+    static final String EXECUTOR_OPTIONS = "executor.options";
+
+    private SparkSettings() {}
+
+    public static String masterUrl(Site site) {
+        return "spark://" + site.layout().endpoints(Role.MASTER, Port.MASTER);
+    }
+
+    /** The name by which a master knows the gateway on that machine. */
+    public static String application(Machine gateway) {
+        return "hypercube-" + gateway.name();
+    }
+
+    static Settings daemons(Site site) {
+        var layout = site.layout();
+        return common(site)
+                .set("spark.deploy.recoveryMode", "ZOOKEEPER")
+                .set("spark.deploy.zookeeper.url", layout.endpoints(Role.ZOOKEEPER, Port.ZOOKEEPER))
+                .time("spark.deploy.recoveryTimeout", layout.patience().dividedBy(2))
+                // Losing executors is no reason to give up on their gateway.
+                .set("spark.deploy.maxExecutorRetries", -1)
+                .set("spark.deploy.retainedApplications", 10)
+                .set("spark.dead.worker.persistence", 360)
+                .set("spark.master.rest.enabled", false)
+                .set("spark.worker.timeout", layout.patience().toSeconds())
+                .set("spark.worker.cleanup.enabled", true)
+                .set("spark.worker.ui.retainedExecutors", 10)
+                .setAll(layout.sparkSettings());
+    }
+
+    static Settings gateway(Site site) {
+        var layout = site.layout();
+        var machine = site.machine();
+        var settings = common(site)
+                .set("spark.master", masterUrl(site))
+                .set("spark.app.name", application(machine))
+                .set("spark.local.dir", site.folders().scratch().resolve("tmp"))
+                .set("spark.driver.host", machine.address())
+                .set("spark.driver.bindAddress", machine.address())
+                .set("spark.driver.port", layout.port(Port.DRIVER))
+                .set("spark.driver.blockManager.port", layout.port(Port.DRIVER_BLOCKS))
+                .set("spark.blockManager.port", layout.port(Port.EXECUTOR))
+                .set("spark.ui.port", layout.port(Port.DRIVER_WEB))
+                // Machines differ, so each worker has the last word on its executor's heap, in a file of its own. An
+                // executor starts two folders below its worker's.
+                .set("spark.executor.memory", layout.sizes().workerMebibytes().orElse(1024) + "m")
+                .set("spark.executor.extraJavaOptions", "@../../" + EXECUTOR_OPTIONS)
+                .set("spark.executor.logs.rolling.strategy", "size")
+                .set("spark.executor.logs.rolling.maxSize", 32 << 20)
+                .set("spark.executor.logs.rolling.maxRetainedFiles", 1)
+                .set("spark.hypercube.store", HdfsSettings.URL + "/hypercube")
+                .set("spark.hypercube.gateway.name", machine.name())
+                .set("spark.hypercube.gateway.host", machine.address())
+                .set("spark.hypercube.gateway.port", layout.port(Port.GATEWAY))
+                .set("spark.hypercube.gateway.httpPort", layout.port(Port.GATEWAY_WEB))
+                .set("spark.hypercube.gateway.peers", layout.endpoints(Role.GATEWAY, Port.GATEWAY_WEB))
+                .set(
+                        "spark.hypercube.gateway.machines",
+                        layout.with(Role.WORKER).size())
+                .set(
+                        "spark.hypercube.gateway.auditFile",
+                        site.folders().of(Role.GATEWAY).resolve("audit.jsonl"))
+                .set("spark.hypercube.gateway.secure", layout.secrets().isPresent());
+        layout.secrets()
+                .ifPresent(secrets -> settings.set("spark.hypercube.gateway.tls.certificate", secrets.certificate())
+                        .set("spark.hypercube.gateway.tls.key", secrets.privateKey())
+                        .set("spark.hypercube.gateway.adminTokenFile", secrets.operatorToken()));
+        return settings.setAll(layout.sparkSettings());
+    }
+
+    private static Settings common(Site site) {
+        var settings = new Settings().set("spark.port.maxRetries", 3).set("spark.rpc.io.backLog", 4096);
+        site.layout()
+                .secrets()
+                .ifPresent(secrets -> settings.set("spark.authenticate", true)
+                        .set("spark.authenticate.secret", secrets.password("spark")));
+        return settings;
+    }
+}

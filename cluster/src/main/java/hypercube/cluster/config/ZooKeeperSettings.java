@@ -1,0 +1,43 @@
+package hypercube.cluster.config;
+
+import hypercube.cluster.layout.Port;
+import hypercube.cluster.layout.Role;
+
+/** ZooKeeper, which holds only who leads and which workers a master knows: nothing that cannot be made again. */
+public final class ZooKeeperSettings {
+    private static final int TICKS_OF_PATIENCE = 20;
+
+    private ZooKeeperSettings() {}
+
+    /** The number by which the ensemble knows this machine. */
+    public static int id(Site site) {
+        return site.layout().with(Role.ZOOKEEPER).indexOf(site.machine()) + 1;
+    }
+
+    static Settings of(Site site) {
+        var layout = site.layout();
+        var settings = new Settings()
+                .set("dataDir", site.folders().of(Role.ZOOKEEPER))
+                .set("clientPortAddress", site.machine().address())
+                .set("clientPort", layout.port(Port.ZOOKEEPER))
+                .millis("tickTime", layout.patience().dividedBy(TICKS_OF_PATIENCE))
+                .set("initLimit", TICKS_OF_PATIENCE)
+                .set("syncLimit", TICKS_OF_PATIENCE / 3)
+                .millis("cnxTimeout", layout.patience().dividedBy(4))
+                .set("fastleader.maxNotificationInterval", 1000)
+                // Spark's masters ask for a minute, and have no setting for it.
+                .millis("maxSessionTimeout", layout.patience().dividedBy(2))
+                .set("electionPortBindRetry", 0)
+                .set("preAllocSize", 1024)
+                .set("autopurge.purgeInterval", 1)
+                .set("admin.enableServer", false)
+                .set("4lw.commands.whitelist", "srvr");
+        int id = 1;
+        for (var member : layout.with(Role.ZOOKEEPER)) {
+            settings.set(
+                    "server." + id++,
+                    layout.endpoint(member, Port.ZOOKEEPER_PEER) + ":" + layout.port(Port.ZOOKEEPER_ELECTION));
+        }
+        return settings;
+    }
+}

@@ -1,0 +1,2 @@
+/** Turns a layout into what one machine's daemons read: their settings, their sizes and their command lines. */
+package hypercube.cluster.config;

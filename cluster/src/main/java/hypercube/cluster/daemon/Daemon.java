@@ -1,0 +1,28 @@
+package hypercube.cluster.daemon;
+
+import hypercube.cluster.report.Health;
+import hypercube.cluster.report.Replica;
+import java.io.IOException;
+import java.util.Optional;
+
+/** One supervised process. Its supervisor calls {@link #prepare} and {@link #examine} from one thread. */
+public interface Daemon {
+    /**
+     * Makes the disk fit to start from, and returns the process to start. It is called before every start, and assumes
+     * nothing about the disk: it may be empty, or older than it was.
+     *
+     * @throws NotYet if the daemon must wait for others
+     */
+    ProcessBuilder prepare() throws NotYet, IOException, InterruptedException;
+
+    /** @throws IOException if the running daemon does not answer, or is of no use until it is restarted */
+    Health examine() throws IOException;
+
+    /** The operator has ordered a new cluster. This is the only thing that lets an empty disk start by itself. */
+    default void found() {}
+
+    /** What its disk holds of the cluster's memory, if it is one of the daemons that keep it. */
+    default Optional<Replica> replica() throws IOException {
+        return Optional.empty();
+    }
+}

@@ -1,0 +1,66 @@
+package hypercube.cluster.daemon;
+
+import hypercube.cluster.config.ConfigFolder;
+import hypercube.cluster.config.Launch;
+import hypercube.cluster.config.Site;
+import hypercube.cluster.layout.Layout;
+import hypercube.cluster.layout.Machine;
+import hypercube.cluster.layout.Port;
+import hypercube.cluster.layout.Role;
+import hypercube.cluster.report.Health;
+import hypercube.cluster.report.Http;
+import hypercube.cluster.report.Peers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.Map;
+
+/** A gateway. Like a {@link WorkerDaemon}, it is of no use unless the leading master knows it. */
+public final class GatewayDaemon implements Daemon {
+    private final Site site;
+    private final Peers peers;
+    private long startedNanos;
+    private boolean answered;
+
+    public GatewayDaemon(Site site, Peers peers) {
+        this.site = site;
+        this.peers = peers;
+    }
+
+    static boolean ready(Layout layout, Machine gateway) throws IOException {
+        new Http(layout.patience().dividedBy(2), Map.of())
+                .send("GET", layout.endpoint(gateway, Port.GATEWAY_WEB) + "/ready");
+        return true;
+    }
+
+    @Override
+    public ProcessBuilder prepare() throws NotYet, IOException {
+        var enrolment = peers.enrolment(site.machine()).orElseThrow(() -> new NotYet("no master leads"));
+        NotYet.unless(!enrolment.gateway(), "the master still counts its predecessor");
+        NotYet.unless(peers.haveLeader(Role.NAMENODE), "no NameNode leads");
+        Files.createDirectories(site.folders().of(Role.GATEWAY));
+        startedNanos = System.nanoTime();
+        answered = false;
+        return new Launch(site, Role.GATEWAY)
+                .of(
+                        "hypercube.gateway.server.Gateway",
+                        new ConfigFolder(site, Role.GATEWAY).properties().toString());
+    }
+
+    /** It registers with the master well before it answers, and must not be dismissed for silence in between. */
+    @Override
+    public Health examine() throws IOException {
+        try {
+            answered = ready(site.layout(), site.machine());
+        } catch (IOException silent) {
+            long allowedNanos = site.layout().patience().multipliedBy(12).toNanos();
+            if (answered || System.nanoTime() - startedNanos > allowedNanos) {
+                throw silent;
+            }
+            return Health.of(Health.State.JOINING, "it is starting");
+        }
+        if (peers.enrolment(site.machine()).filter(known -> !known.gateway()).isPresent()) {
+            throw new IOException("the leading master does not know it");
+        }
+        return Health.UP;
+    }
+}

@@ -1,0 +1,117 @@
+package hypercube.cluster.daemon;
+
+import hypercube.cluster.config.ConfigFolder;
+import hypercube.cluster.config.Launch;
+import hypercube.cluster.config.Site;
+import hypercube.cluster.layout.Port;
+import hypercube.cluster.layout.Role;
+import hypercube.cluster.report.Health;
+import hypercube.cluster.report.Peers;
+import hypercube.cluster.report.Replica;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.FileUtils;
+
+/**
+ * A returning NameNode takes the leader's image of the file tree if there is a leader, and otherwise starts from its
+ * own, however old. Either way it starts as a standby, and reads the journals to their end before it may lead.
+ */
+public final class NameNodeDaemon implements Daemon {
+    private static final String MAIN = "org.apache.hadoop.hdfs.server.namenode.NameNode";
+    private static final int LONGEST_COPY_MINUTES = 10;
+
+    private final Site site;
+    private final Peers peers;
+    private final Path folder;
+    private volatile boolean founding;
+
+    public NameNodeDaemon(Site site, Peers peers) {
+        this.site = site;
+        this.peers = peers;
+        this.folder = site.folders().of(Role.NAMENODE);
+    }
+
+    @Override
+    public void found() {
+        founding = site.layout().with(Role.NAMENODE).get(0).equals(site.machine());
+    }
+
+    @Override
+    public ProcessBuilder prepare() throws NotYet, IOException, InterruptedException {
+        int journals = site.layout().with(Role.JOURNAL).size();
+        long answering = peers.count(Role.JOURNAL, Health::answers);
+        if (founding) {
+            NotYet.unless(answering == journals, "formatting needs all journals");
+            // Without -force this refuses journals that hold anything.
+            NotYet.unless(makeImage("-format"), "formatting failed; see its log");
+            founding = false;
+        } else if (peers.haveLeader(Role.NAMENODE) && makeImage("-bootstrapStandby")) {
+            return start();
+        } else if (replica().isEmpty()) {
+            throw NotYet.emptyDisk();
+        }
+        NotYet.unless(answering > journals / 2, "it needs a majority of the journals");
+        return start();
+    }
+
+    private ProcessBuilder start() throws IOException {
+        return new Launch(site, Role.NAMENODE).of(MAIN);
+    }
+
+    /** Works beside the present image, which is given up only for a complete new one. */
+    private boolean makeImage(String how) throws IOException, InterruptedException {
+        var fresh = folder.resolveSibling("namenode.new");
+        FileUtils.deleteDirectory(fresh.toFile());
+        new ConfigFolder(site, Role.NAMENODE).write();
+        var process = new Launch(site, Role.NAMENODE)
+                .of(MAIN, "-Ddfs.namenode.name.dir=" + fresh.toUri(), how, "-nonInteractive")
+                .start();
+        try {
+            if (!process.waitFor(LONGEST_COPY_MINUTES, TimeUnit.MINUTES) || process.exitValue() != 0) {
+                return false;
+            }
+        } finally {
+            process.destroyForcibly();
+        }
+        FileUtils.deleteDirectory(folder.toFile());
+        Files.move(fresh, folder);
+        return true;
+    }
+
+    @Override
+    public Health examine() throws IOException {
+        var beans = new Beans(site, Port.NAMENODE_WEB);
+        var state = beans.read("NameNode", "NameNodeStatus").path("State").asText();
+        var files = beans.read("NameNode", "FSNamesystemState");
+        int storage = site.layout().with(Role.DATANODE).size();
+        int live = files.path("NumLiveDataNodes").asInt()
+                - files.path("NumStaleDataNodes").asInt();
+        long lacking = files.path("LowRedundancyBlocks").asLong()
+                + files.path("PendingReconstructionBlocks").asLong();
+        boolean leads = state.equals("active");
+        Health health;
+        if (!leads && !state.equals("standby")) {
+            health = Health.of(Health.State.JOINING, state);
+        } else if (!files.path("FSState").asText().equals("Operational")) {
+            health = Health.of(Health.State.JOINING, "in safe mode until DataNodes have reported all blocks");
+        } else if (live < storage) {
+            health = Health.of(Health.State.MENDING, "it hears %d of %d DataNodes".formatted(live, storage));
+        } else if (leads && lacking > 0) {
+            health = Health.of(Health.State.MENDING, "%d blocks lack a copy".formatted(lacking));
+        } else {
+            health = Health.UP;
+        }
+        return leads ? health.leading() : health;
+    }
+
+    @Override
+    public Optional<Replica> replica() throws IOException {
+        var version = folder.resolve("current").resolve("VERSION");
+        return Files.exists(version)
+                ? Optional.of(new Replica(0, 0, 0, 0, Files.readString(version)))
+                : Optional.empty();
+    }
+}

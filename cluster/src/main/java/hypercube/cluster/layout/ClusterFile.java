@@ -1,0 +1,145 @@
+package hypercube.cluster.layout;
+
+import hypercube.store.error.CodedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Reads the one file that describes a cluster, and refuses a layout in which any one machine would be needed. */
+public final class ClusterFile {
+    private final Entries entries;
+    private final Path folder;
+    private final Map<String, Machine> machines = new LinkedHashMap<>();
+
+    private ClusterFile(String text, Path folder) {
+        this.entries = new Entries(text);
+        this.folder = folder;
+    }
+
+    public static Layout read(Path file) {
+        try {
+            return parse(Files.readString(file), file.toRealPath().getParent());
+        } catch (IOException unreadable) {
+            throw Mistake.of("cannot read the cluster file: %s", unreadable);
+        } catch (CodedException wrong) {
+            throw Mistake.of("%s: %s", file, wrong.reason());
+        }
+    }
+
+    /** Relative paths in {@code text} start from {@code folder}. */
+    public static Layout parse(String text, Path folder) {
+        return new ClusterFile(text, folder).layout();
+    }
+
+    private Layout layout() {
+        readMachines();
+        var data = path("data").orElse(Path.of("/var/lib/hypercube"));
+        var secrets = path("secrets").orElse(folder.resolve("secrets"));
+        var layout = new Layout(
+                List.copyOf(machines.values()),
+                roles(),
+                ports(),
+                data,
+                path("scratch").orElse(data),
+                entries.take("secure", Entries::truth).orElse(true)
+                        ? Optional.of(new Secrets(secrets))
+                        : Optional.empty(),
+                Duration.ofSeconds(entries.take("patience.seconds", Entries.between(4, 600))
+                        .orElse(10)),
+                new Layout.Sizes(
+                        entries.take("worker.cores", Entries.between(1, 4096)),
+                        entries.take("worker.memory", Entries::heapMebibytes),
+                        entries.take("gateway.memory", Entries::heapMebibytes),
+                        entries.take("namenode.memory", Entries::heapMebibytes)),
+                entries.takeAll("spark."),
+                hadoopSettings());
+        entries.requireAllTaken();
+        return layout;
+    }
+
+    private void readMachines() {
+        var names = entries.take("machines", Names::expand).orElse(List.of());
+        if (names.size() < 3) {
+            throw Mistake.of("machines: name at least 3, as in 'machines = node[1-16]'");
+        }
+        var addresses = entries.take("addresses", Names::expand).orElse(names);
+        if (addresses.size() != names.size()) {
+            throw Mistake.of("addresses: there are %d for %d machines", addresses.size(), names.size());
+        }
+        for (int i = 0; i < names.size(); i++) {
+            machines.put(names.get(i), new Machine(names.get(i), addresses.get(i)));
+        }
+    }
+
+    /** By default each coordinator has two of the three leading roles, and is the first choice for one of them. */
+    private Map<Role, List<Machine>> roles() {
+        var all = List.copyOf(machines.values());
+        var coordinators = entries.take("coordinators", atLeast(3)).orElse(all.subList(0, 3));
+        if (coordinators.size() % 2 == 0 || coordinators.size() > 7) {
+            throw Mistake.of("coordinators: name 3, 5 or 7, not %d", coordinators.size());
+        }
+        var namenodes = entries.take("namenodes", atLeast(2)).orElse(coordinators.subList(0, 2));
+        var workers = entries.take("workers", atLeast(2)).orElse(all);
+        return Map.of(
+                Role.ZOOKEEPER, coordinators,
+                Role.JOURNAL, coordinators,
+                Role.NAMENODE, namenodes,
+                Role.FAILOVER, namenodes,
+                Role.MASTER, entries.take("masters", atLeast(2)).orElse(coordinators.subList(1, 3)),
+                Role.GATEWAY,
+                        entries.take("gateways", atLeast(2)).orElse(List.of(coordinators.get(2), coordinators.get(0))),
+                Role.WORKER, workers,
+                Role.DATANODE, entries.take("storage", atLeast(3)).orElse(workers.size() < 3 ? all : workers));
+    }
+
+    private Function<String, List<Machine>> atLeast(int least) {
+        return text -> {
+            var names = Names.expand(text);
+            if (names.size() < least) {
+                throw Mistake.of("name at least %d machines, so that one may be lost", least);
+            }
+            return names.stream().map(this::machine).toList();
+        };
+    }
+
+    private Machine machine(String name) {
+        if (!machines.containsKey(name)) {
+            throw Mistake.of("%s is not one of the machines", name);
+        }
+        return machines.get(name);
+    }
+
+    private Map<Port, Integer> ports() {
+        var ports = new EnumMap<Port, Integer>(Port.class);
+        var users = new HashMap<Integer, Port>();
+        for (var port : Port.values()) {
+            int number =
+                    entries.take(port.setting(), Entries.between(1024, 65535)).orElse(port.usual());
+            var other = users.put(number, port);
+            if (other != null) {
+                throw Mistake.of("%s and %s are both %d", other.setting(), port.setting(), number);
+            }
+            ports.put(port, number);
+        }
+        return Map.copyOf(ports);
+    }
+
+    private Map<String, String> hadoopSettings() {
+        var settings = new HashMap<String, String>();
+        Stream.of("dfs.", "fs.", "ha.", "hadoop.", "ipc.").forEach(prefix -> settings.putAll(entries.takeAll(prefix)));
+        return Map.copyOf(settings);
+    }
+
+    private Optional<Path> path(String key) {
+        return entries.take(key, text -> folder.resolve(text).normalize());
+    }
+}

@@ -1,0 +1,138 @@
+package hypercube.cluster.local;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import hypercube.cluster.Cluster;
+import hypercube.cluster.config.Build;
+import hypercube.cluster.config.ConfigFolder;
+import hypercube.cluster.config.Launch;
+import hypercube.cluster.config.Site;
+import hypercube.cluster.layout.ClusterFile;
+import hypercube.cluster.layout.Layout;
+import hypercube.cluster.layout.Machine;
+import hypercube.cluster.layout.Mistake;
+import hypercube.cluster.layout.Role;
+import hypercube.cluster.node.Node;
+import hypercube.cluster.node.Processes;
+import hypercube.cluster.report.NodeReport;
+import hypercube.cluster.report.Status;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The cluster that lives in one home folder. */
+public record LocalCluster(Path file, Layout layout) {
+    private static final String FILE = "cluster.conf";
+    /** Lies beside the cluster file from its making until the file system's. Without it, `up` never formats. */
+    private static final String UNFORMATTED = "cluster.unformatted";
+
+    /** Empty if no cluster was ever made there. */
+    public static Optional<LocalCluster> at(Path home) {
+        var file = home.toAbsolutePath().resolve(FILE);
+        return Files.exists(file) ? Optional.of(new LocalCluster(file, ClusterFile.read(file))) : Optional.empty();
+    }
+
+    /** Makes the cluster if there is none, starts whichever of its machines are down, and waits for it. */
+    public static Status up(Path home, Shape shape, Consumer<String> notes) throws IOException, InterruptedException {
+        Files.createDirectories(home);
+        try (var turn = FileChannel.open(home.resolve("cluster.lock"), CREATE, WRITE)) {
+            turn.lock();
+            var local = shaped(home, shape);
+            for (var machine : local.layout.machines()) {
+                local.start(machine);
+            }
+            var cluster = new Cluster(local.layout);
+            if (Files.exists(home.resolve(UNFORMATTED))) {
+                cluster.format();
+            }
+            var status = cluster.await(notes);
+            Files.deleteIfExists(home.resolve(UNFORMATTED));
+            return status;
+        }
+    }
+
+    private static LocalCluster shaped(Path home, Shape shape) throws IOException {
+        var earlier = at(home);
+        var file = home.toRealPath().resolve(FILE);
+        var text = shape.clusterFile(earlier.isPresent() ? Files.readString(file) : "");
+        var local = new LocalCluster(file, ClusterFile.parse(text, file.getParent()));
+        if (earlier.isEmpty()) {
+            Files.writeString(home.resolve(UNFORMATTED), "");
+        } else if (earlier.get().layout.equals(local.layout)) {
+            return local;
+        } else {
+            earlier.get().allowChangeTo(local.layout);
+        }
+        var draft = file.resolveSibling(FILE + ".new");
+        Files.writeString(draft, text, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        return local;
+    }
+
+    private void allowChangeTo(Layout next) {
+        if (next.machines().size() < layout.machines().size()) {
+            throw Mistake.of(
+                    "the cluster in %s has data on %d machines, and cannot shrink; leave out --machines, or use another --home",
+                    file.getParent(), layout.machines().size());
+        }
+        if (layout.machines().stream()
+                .anyMatch(machine -> !processes(machine).list().isEmpty())) {
+            throw Mistake.of(
+                    "the cluster in %s is running with other settings; run `hypercube cluster down` first",
+                    file.getParent());
+        }
+    }
+
+    public List<String> gatewayUrls() {
+        return layout.gatewayUrls();
+    }
+
+    /** Also lists the processes of machines whose supervisor is dead or frozen. */
+    public Status status() {
+        var answers = new Cluster(layout).status().reports();
+        var reports = new LinkedHashMap<Machine, NodeReport>();
+        for (var machine : layout.machines()) {
+            var processes = processes(machine).list();
+            if (!processes.isEmpty()) {
+                reports.put(machine, answers.getOrDefault(machine, new NodeReport(Map.of(), processes, false)));
+            }
+        }
+        return new Status(layout, reports);
+    }
+
+    /** Starts its supervisor unless it has one, in a session of its own, so that it outlives this command. */
+    public void start(Machine machine) throws IOException {
+        if (processes(machine).list().stream().noneMatch(process -> process.role() == Role.NODE)) {
+            var site = new Site(layout, machine, Build.current());
+            new ConfigFolder(site, Role.NODE).write();
+            var node = new Launch(site, Role.NODE).of(Node.class.getName(), file.toString(), machine.name());
+            node.command().add(0, "setsid");
+            node.start();
+        }
+    }
+
+    /** Kills all of its processes, as a crash would. */
+    public void stop(Machine machine) throws IOException, InterruptedException {
+        processes(machine).kill(role -> true);
+    }
+
+    public void down() throws IOException, InterruptedException {
+        for (var machine : layout.machines()) {
+            stop(machine);
+        }
+    }
+
+    private Processes processes(Machine machine) {
+        return new Processes(layout.folders(machine));
+    }
+}

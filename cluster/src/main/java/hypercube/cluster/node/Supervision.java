@@ -1,0 +1,132 @@
+package hypercube.cluster.node;
+
+import hypercube.cluster.config.ConfigFolder;
+import hypercube.cluster.config.Site;
+import hypercube.cluster.daemon.Daemon;
+import hypercube.cluster.daemon.NotYet;
+import hypercube.cluster.layout.Role;
+import hypercube.cluster.report.Health;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.TimeUnit;
+
+/** Keeps one daemon running: prepares it, starts it, watches it, kills it if it hangs, and begins again. */
+final class Supervision implements Runnable {
+    private static final long LARGEST_LOG_BYTES = 32 << 20;
+    /** A daemon that is well is looked at this many times less often than one that is about to change. */
+    private static final int CALM = 4;
+
+    private final Site site;
+    private final Role role;
+    private final Daemon daemon;
+    private final Duration pulse;
+    private final Duration patience;
+    private volatile Health health = Health.of(Health.State.WAITING, "its supervisor has just started");
+
+    Supervision(Site site, Role role, Daemon daemon) {
+        this.site = site;
+        this.role = role;
+        this.daemon = daemon;
+        this.patience = site.layout().patience();
+        boolean many = role == Role.WORKER || role == Role.DATANODE;
+        this.pulse = many ? site.layout().pulse() : Duration.ofMillis(250);
+    }
+
+    Daemon daemon() {
+        return daemon;
+    }
+
+    Health health() {
+        return health;
+    }
+
+    @Override
+    public void run() {
+        try {
+            for (int failures = 0; ; ) {
+                try {
+                    failures = runOnce() ? 0 : failures + 1;
+                } catch (NotYet notYet) {
+                    become(Health.of(Health.State.WAITING, notYet.getMessage()));
+                    failures = 0;
+                } catch (IOException | RuntimeException trouble) {
+                    become(Health.of(Health.State.WAITING, trouble.toString()));
+                    failures++;
+                }
+                Thread.sleep(Math.min(pulse.toMillis() << Math.min(failures, 10), patience.toMillis() / 2));
+            }
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns when the daemon and its children are gone, and says whether it ever answered. */
+    private boolean runOnce() throws NotYet, IOException, InterruptedException {
+        var launch = daemon.prepare();
+        new ConfigFolder(site, role).write();
+        var process = launch.start();
+        try {
+            become(Health.of(Health.State.SILENT, "it is starting"));
+            return watch(process);
+        } finally {
+            process.destroyForcibly();
+            var ending = process.waitFor();
+            become(Health.of(
+                    Health.State.WAITING,
+                    "it ended with code %d; see %s"
+                            .formatted(ending, site.folders().log(role))));
+            new Processes(site.folders()).kill(other -> other == role || role == Role.WORKER && other == Role.EXECUTOR);
+        }
+    }
+
+    /** Silence is counted one look at a time, so that a machine which was frozen whole does not blame its daemons. */
+    private boolean watch(Process process) throws InterruptedException {
+        boolean answered = false;
+        long silentNanos = 0;
+        while (silentNanos < patience.multipliedBy(answered ? 3 : 30).toNanos()) {
+            long began = System.nanoTime();
+            long pauseMillis = pulse.toMillis() * (health.state() == Health.State.UP ? CALM : 1);
+            if (process.waitFor(pauseMillis, TimeUnit.MILLISECONDS)) {
+                break;
+            }
+            try {
+                become(daemon.examine());
+                answered = true;
+                silentNanos = 0;
+            } catch (IOException silent) {
+                become(Health.of(Health.State.SILENT, answered ? silent.getMessage() : "it is starting"));
+                silentNanos += Math.min(System.nanoTime() - began, patience.toNanos());
+            }
+            trimLog();
+        }
+        return answered;
+    }
+
+    private void become(Health next) {
+        if (!next.equals(health)) {
+            var state = next.state() + (next.leader() ? ", leading" : "");
+            System.err.printf("%s %s is %s. %s%n", Instant.now(), role, state, next.detail());
+        }
+        health = next;
+    }
+
+    private void trimLog() {
+        var log = site.folders().log(role);
+        if (log.toFile().length() > LARGEST_LOG_BYTES) {
+            try (var file = FileChannel.open(log, StandardOpenOption.WRITE)) {
+                try {
+                    Files.copy(log, log.resolveSibling(role + ".old.log"), StandardCopyOption.REPLACE_EXISTING);
+                } finally {
+                    file.truncate(0);
+                }
+            } catch (IOException full) {
+                System.err.printf("%s could not keep the old part of %s: %s%n", Instant.now(), log, full);
+            }
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package hypercube.cluster.report;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URL;
+import java.time.Duration;
+import java.util.Map;
+
+/** Small requests with a time limit, from a JVM that must stay small. Any answer but success is an IOException. */
+public record Http(Duration timeout, Map<String, String> headers) {
+    public static final ObjectMapper JSON = new ObjectMapper();
+
+    public JsonNode json(String url) throws IOException {
+        return JSON.readTree(send("GET", url));
+    }
+
+    public byte[] send(String method, String url) throws IOException {
+        var connection = (HttpURLConnection) new URL("http://" + url).openConnection(Proxy.NO_PROXY);
+        connection.setRequestMethod(method);
+        connection.setInstanceFollowRedirects(false);
+        connection.setConnectTimeout((int) timeout.toMillis());
+        connection.setReadTimeout((int) timeout.toMillis());
+        headers.forEach(connection::setRequestProperty);
+        try (var body = connection.getInputStream()) {
+            return body.readAllBytes();
+        }
+    }
+}

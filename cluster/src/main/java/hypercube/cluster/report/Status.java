@@ -1,0 +1,133 @@
+package hypercube.cluster.report;
+
+import hypercube.cluster.layout.Layout;
+import hypercube.cluster.layout.Machine;
+import hypercube.cluster.layout.Role;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Who is up and who leads. {@code reports} lacks the machines of which nothing is known. */
+public record Status(Layout layout, Map<Machine, NodeReport> reports) {
+    private static final Health UNKNOWN = Health.of(Health.State.SILENT, "its supervisor does not answer");
+    private static final int MOST_PROBLEMS_SHOWN = 12;
+
+    /** Whether loads and queries can run. */
+    public boolean ready() {
+        return count(Role.NAMENODE, health -> health.leader() && health.serves()) > 0
+                && count(Role.MASTER, health -> health.leader() && health.serves()) > 0
+                && count(Role.DATANODE, Health::serves) >= 2
+                && count(Role.WORKER, Health::serves) > 0
+                && count(Role.GATEWAY, Health::serves) > 0;
+    }
+
+    /** Whether every daemon is up and all data has all of its copies, so that any one machine may be lost. */
+    public boolean whole() {
+        return ready() && problems().isEmpty();
+    }
+
+    public List<String> problems() {
+        var problems = new ArrayList<String>();
+        for (var machine : layout.machines()) {
+            var report = reports.get(machine);
+            if (report == null
+                    || report.daemons().isEmpty() && !layout.rolesOf(machine).isEmpty()) {
+                problems.add(machine + (report == null ? " is down or out of reach" : "'s supervisor does not answer"));
+                continue;
+            }
+            report.daemons().forEach((role, health) -> {
+                if (health.state() != Health.State.UP) {
+                    problems.add("%s %s is %s: %s".formatted(machine, role, health.state(), health.detail()));
+                }
+            });
+        }
+        return problems;
+    }
+
+    /** On one line. */
+    public String firstProblems() {
+        var problems = problems();
+        var first = problems.stream().limit(3).collect(Collectors.joining("; "));
+        return problems.size() > 3 ? first + "; and " + (problems.size() - 3) + " more" : first;
+    }
+
+    public Map<String, Object> fields() {
+        var processes = new ArrayList<Map<String, Object>>();
+        reports.forEach((machine, report) -> report.processes().forEach(process -> {
+            var health = health(report, process.role());
+            var fields = new LinkedHashMap<String, Object>();
+            fields.put("machine", machine.name());
+            fields.put("role", process.role().toString());
+            fields.put("pid", process.pid());
+            fields.put("dir", process.dir());
+            fields.put("address", machine.address());
+            fields.put("state", health.state().toString());
+            fields.put("leader", health.leader());
+            processes.add(fields);
+        }));
+        var fields = new LinkedHashMap<String, Object>();
+        fields.put("ready", ready());
+        fields.put("whole", whole());
+        fields.put("gateways", layout.gatewayUrls());
+        fields.put("problems", problems());
+        fields.put("processes", processes);
+        return fields;
+    }
+
+    public String text() {
+        var lines = new ArrayList<String>();
+        lines.add("%s: %d of %d machines are up."
+                .formatted(verdict(), reports.size(), layout.machines().size()));
+        lines.add("");
+        lines.add("%-10s %9s  %s".formatted("role", "up", "leader"));
+        for (var role : Role.values()) {
+            if (!layout.with(role).isEmpty()) {
+                var up = count(role, Health::serves) + "/" + layout.with(role).size();
+                lines.add("%-10s %9s  %s".formatted(role, up, leaders(role)).stripTrailing());
+            }
+        }
+        lines.add("%-10s %9d".formatted(Role.EXECUTOR, executors()));
+        lines.add("");
+        lines.add("Gateways: " + String.join("  ", layout.gatewayUrls()));
+        var problems = problems();
+        problems.stream().limit(MOST_PROBLEMS_SHOWN).forEach(problem -> lines.add("! " + problem));
+        if (problems.size() > MOST_PROBLEMS_SHOWN) {
+            lines.add("! and %d more; --json lists them all".formatted(problems.size() - MOST_PROBLEMS_SHOWN));
+        }
+        return String.join("\n", lines);
+    }
+
+    private String verdict() {
+        return whole() ? "Ready" : ready() ? "Ready, but not whole" : "Not ready";
+    }
+
+    private String leaders(Role role) {
+        return reports.entrySet().stream()
+                .filter(entry -> health(entry.getValue(), role).leader())
+                .map(entry ->
+                        (entry.getKey() + " " + health(entry.getValue(), role).detail()).strip())
+                .collect(Collectors.joining(", "));
+    }
+
+    private long executors() {
+        return reports.values().stream()
+                .flatMap(report -> report.processes().stream())
+                .filter(process -> process.role() == Role.EXECUTOR)
+                .count();
+    }
+
+    private long count(Role role, Predicate<Health> condition) {
+        return reports.values().stream()
+                .filter(report -> condition.test(health(report, role)))
+                .count();
+    }
+
+    private static Health health(NodeReport report, Role role) {
+        boolean unsupervised = role == Role.NODE || role == Role.EXECUTOR;
+        return report.daemons()
+                .getOrDefault(role, unsupervised && !report.daemons().isEmpty() ? Health.UP : UNKNOWN);
+    }
+}

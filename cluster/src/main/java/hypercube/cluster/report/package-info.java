@@ -1,0 +1,2 @@
+/** What supervisors tell each other and the operator, and how they are asked. */
+package hypercube.cluster.report;
