@@ -19,7 +19,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "3:Refused for now, such as too few workers; try later",
             "4:A load's outcome is unknown; repeat it with the same key"
         },
-        subcommands = {CommandLine.HelpCommand.class})
+        subcommands = {ClusterCommand.class, NodeCommand.class, CommandLine.HelpCommand.class})
 public final class Main {
     private Main() {}
 

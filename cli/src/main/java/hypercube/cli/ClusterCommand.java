@@ -1,0 +1,154 @@
+package hypercube.cli;
+
+import hypercube.cluster.Cluster;
+import hypercube.cluster.Keys;
+import hypercube.cluster.layout.ClusterFile;
+import hypercube.cluster.layout.Mistake;
+import hypercube.cluster.local.LocalCluster;
+import hypercube.cluster.local.Shape;
+import hypercube.cluster.report.Status;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@CommandLine.Command(
+        name = "cluster",
+        description = "Run a whole cluster on this computer, or look after a real one.",
+        mixinStandardHelpOptions = true,
+        subcommands = {
+            ClusterCommand.Up.class,
+            ClusterCommand.Show.class,
+            ClusterCommand.Down.class,
+            ClusterCommand.Stop.class,
+            ClusterCommand.Start.class,
+            ClusterCommand.MakeKeys.class,
+            ClusterCommand.Format.class
+        })
+final class ClusterCommand {
+    private ClusterCommand() {}
+
+    private static LocalCluster local(Path home) {
+        return LocalCluster.at(home)
+                .orElseThrow(() -> Mistake.of("there is no cluster in %s; `hypercube cluster up` makes one", home));
+    }
+
+    private static void show(Status status, Console console) {
+        console.result(status.fields(), status.text());
+    }
+
+    @CommandLine.Command(name = "up", description = "Start the cluster in --home, or whatever of it is down.")
+    static final class Up extends Command {
+        @Option(names = "--machines", paramLabel = "N", description = "At least 3 (default: as before, or 4).")
+        Optional<Integer> machines = Optional.empty();
+
+        @Option(names = "--cores", paramLabel = "C", description = "Of each executor (default: an equal share).")
+        Optional<String> cores = Optional.empty();
+
+        @Option(names = "--memory", paramLabel = "SIZE", description = "Each executor's heap, such as 2g.")
+        Optional<String> memory = Optional.empty();
+
+        @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Any other line of the cluster file.")
+        Map<String, String> settings = new HashMap<>();
+
+        @Override
+        void run(Console console) throws Exception {
+            cores.ifPresent(value -> settings.put("worker.cores", value));
+            memory.ifPresent(value -> settings.put("worker.memory", value));
+            show(LocalCluster.up(home, new Shape(machines, settings), console::note), console);
+        }
+    }
+
+    @CommandLine.Command(name = "status", description = "Show who is up and who leads.")
+    static final class Show extends Command {
+        @Option(names = "--config", paramLabel = "FILE", description = "A real cluster's file, instead of --home.")
+        Path config;
+
+        @Option(names = "--wait", description = "First wait until queries can run and all copies are restored.")
+        boolean wait;
+
+        @Override
+        void run(Console console) throws Exception {
+            if (connect != null) {
+                throw Mistake.of("a real cluster's status comes from its nodes; give --config, not --connect");
+            }
+            if (config == null && !wait && LocalCluster.at(home).isEmpty()) {
+                console.result(Map.of("ready", false, "processes", List.of()), "There is no cluster in " + home + ".");
+            } else if (config == null && !wait) {
+                show(local(home).status(), console);
+            } else {
+                var cluster = new Cluster(config == null ? local(home).layout() : ClusterFile.read(config));
+                show(wait ? cluster.await(console::note) : cluster.status(), console);
+            }
+        }
+    }
+
+    @CommandLine.Command(name = "down", description = "Stop every process of the cluster in --home. The data stays.")
+    static final class Down extends Command {
+        @Override
+        void run(Console console) throws Exception {
+            var cluster = LocalCluster.at(home);
+            if (cluster.isPresent()) {
+                cluster.get().down();
+            }
+            console.result(Map.of("ready", false, "processes", List.of()), "Nothing is running in " + home + ".");
+        }
+    }
+
+    @CommandLine.Command(name = "stop", description = "Kill one machine of the cluster in --home, as a crash would.")
+    static final class Stop extends Command {
+        @Parameters(paramLabel = "MACHINE")
+        String machine;
+
+        @Override
+        void run(Console console) throws Exception {
+            var cluster = local(home);
+            cluster.stop(cluster.layout().machine(machine));
+            console.result(Map.of("stopped", machine), machine + " is down.");
+        }
+    }
+
+    @CommandLine.Command(name = "start", description = "Start one machine of the cluster in --home, without waiting.")
+    static final class Start extends Command {
+        @Parameters(paramLabel = "MACHINE")
+        String machine;
+
+        @Override
+        void run(Console console) throws Exception {
+            var cluster = local(home);
+            cluster.start(cluster.layout().machine(machine));
+            console.result(Map.of("started", machine), machine + " is starting.");
+        }
+    }
+
+    @CommandLine.Command(name = "keys", description = "Make a real cluster's secret, certificate and first token.")
+    static final class MakeKeys extends Command {
+        @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster file.")
+        Path config;
+
+        @Override
+        void run(Console console) throws Exception {
+            var folder = Keys.make(ClusterFile.read(config)).folder();
+            console.result(Map.of("secrets", folder.toString()), "The keys are in " + folder + ".");
+        }
+    }
+
+    @CommandLine.Command(name = "format", description = "Once only: make a real cluster's file system on empty disks.")
+    static final class Format extends Command {
+        @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster file.")
+        Path config;
+
+        @Override
+        void run(Console console) throws Exception {
+            var cluster = new Cluster(ClusterFile.read(config));
+            if (!cluster.format()) {
+                throw Mistake.of("this cluster has a file system already, and nothing was changed");
+            }
+            show(cluster.await(console::note), console);
+        }
+    }
+}
