@@ -1,0 +1,103 @@
+package hypercube.spark.rings
+
+import java.math.BigDecimal
+
+import org.apache.spark.sql.AnalysisException
+import org.apache.spark.sql.catalyst.FunctionIdentifier
+import org.apache.spark.sql.catalyst.analysis.{caseInsensitiveResolution, UnresolvedRelation}
+import org.apache.spark.sql.catalyst.expressions.{Expression, ExpressionInfo, FunctionTableSubqueryArgumentExpression}
+import org.apache.spark.sql.catalyst.expressions.Literal
+import org.apache.spark.sql.catalyst.parser.CatalystSqlParser
+import org.apache.spark.sql.catalyst.plans.logical.{FunctionSignature, InputParameter, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.NamedParametersSupport
+import org.apache.spark.sql.catalyst.util.quoteIdentifier
+import org.apache.spark.sql.types.NumericType
+import org.apache.spark.unsafe.types.UTF8String
+
+/** The SQL table function `rings`, which docs/rings.md describes. It reads its arguments into a [[Hunt]]. */
+object RingsFunction {
+  private val Name = "rings"
+  private val DefaultLength = 3
+  private val LongestRing = 16
+  private val Required = Seq("transfers", "src", "dst")
+  private val Optional = Seq("min_length", "max_length", "time", "window", "amount", "tolerance", "ordered")
+  private val Signature =
+    FunctionSignature(Required.map(InputParameter(_)) ++ Optional.map(InputParameter(_, Some(Literal(null)))))
+
+  /** For `SparkSessionExtensions.injectTableFunction`. */
+  val description: (FunctionIdentifier, ExpressionInfo, Seq[Expression] => LogicalPlan) = {
+    val usage = s"_FUNC_(TABLE(transfers), src, dst[, ${Optional.mkString(", ")}]) - " +
+      "Returns each ring of distinct accounts once, as (length, accounts, hops)."
+    val info = new ExpressionInfo(getClass.getName, null, Name, usage, "", "", "", "table_funcs", "", "", "built-in")
+    (FunctionIdentifier(Name), info, expand)
+  }
+
+  private def expand(written: Seq[Expression]): LogicalPlan = {
+    val inOrder = NamedParametersSupport.defaultRearrange(Signature, written, Name, caseInsensitiveResolution)
+    val arguments = new Arguments((Required ++ Optional).zip(inOrder).toMap)
+    CatalystSqlParser.parsePlan(arguments.hunt.sql).transformUp { case _: UnresolvedRelation => arguments.table }
+  }
+
+  private final class Arguments(byName: Map[String, Expression]) {
+    val table: LogicalPlan = byName("transfers") match {
+      case argument: FunctionTableSubqueryArgumentExpression if !argument.hasRepartitioning => argument.plan
+      case _ => refuse("transfers", "write TABLE(name) or TABLE(SELECT ...)")
+    }
+
+    def hunt: Hunt = {
+      val Seq(src, dst) = Seq("src", "dst").map(name => column(name).getOrElse(refuse(name, "name a column")))
+      Hunt(src, dst, lengths, timing, money)
+    }
+
+    private def lengths: Range = {
+      val Seq(least, most) = Seq("min_length", "max_length").map(constant(_, s"a whole number from 2 to $LongestRing") {
+        case Literal(length: Number, _: NumericType) if (2L to LongestRing).exists(_ == length) => length.intValue
+      })
+      val shortest = least.getOrElse(most.fold(DefaultLength)(_.min(DefaultLength)))
+      if (most.exists(_ < shortest)) refuse("max_length", s"it is below min_length, which is $shortest")
+      shortest to most.getOrElse(shortest)
+    }
+
+    private def timing: Option[Hunt.Timing] = {
+      val window = constant("window", "an interval or a number") { case span => span.sql }
+      val ordered = constant("ordered", "true or false") { case Literal(ordered: Boolean, _) => ordered }
+      val time = column("time")
+      if (time.isEmpty && (window.nonEmpty || ordered.contains(true))) refuse("time", "name the column of times")
+      time.map(Hunt.Timing(_, ordered.getOrElse(true), window))
+    }
+
+    private def money: Option[Hunt.Money] = {
+      val tolerance = constant("tolerance", "a fraction from 0 to 1") {
+        case Literal(value, _: NumericType) if isFraction(value.toString) => exact(value.toString)
+      }
+      (column("amount"), tolerance) match {
+        case (Some(amount), Some(tolerance)) => Some(Hunt.Money(amount, tolerance))
+        case (None, None) => None
+        case (None, _) => refuse("amount", "name the column that the tolerance applies to")
+        case (_, None) => refuse("tolerance", "say what fraction of the amount a hop may lose, such as 0.05")
+      }
+    }
+
+    private def column(parameter: String): Option[String] =
+      constant(parameter, "a column's name in quotes") { case Literal(name: UTF8String, _) => name.toString }.map {
+        case name if table.output.exists(_.name.equalsIgnoreCase(name)) => quoteIdentifier(name)
+        case name => refuse(parameter, s"there is no column '$name' among ${table.output.map(_.name).mkString(", ")}")
+      }
+
+    /** An argument that is left out or NULL has no value. */
+    private def constant[T](parameter: String, wanted: String)(read: PartialFunction[Literal, T]): Option[T] = {
+      val argument = byName(parameter)
+      def wrong = refuse(parameter, s"give $wanted, not ${argument.sql}")
+      if (!argument.foldable) wrong
+      Option(argument.eval()).map(value => read.lift(Literal(value, argument.dataType)).getOrElse(wrong))
+    }
+  }
+
+  private def isFraction(number: String): Boolean = number.toDouble >= 0 && number.toDouble <= 1
+
+  /** As a decimal, so that a Python client's 0.05 finds the same rings as SQL's. */
+  private def exact(number: String): String = new BigDecimal(number).stripTrailingZeros.toPlainString
+
+  private def refuse(parameter: String, advice: String): Nothing =
+    throw new AnalysisException(s"[BAD_ARGUMENT] $Name cannot use its argument `$parameter`: $advice.", line = None) {}
+}
