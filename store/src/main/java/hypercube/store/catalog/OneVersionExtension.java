@@ -27,10 +27,15 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
         return BoxedUnit.UNIT;
     }
 
+    /** For a caller that settles the version itself, by {@link VersionCatalog#reading}. */
+    public static LogicalPlan bind(LogicalPlan query) {
+        return query.transformUpWithSubqueries(new Binding());
+    }
+
     private static final class BindToOneVersion extends Rule<LogicalPlan> {
         @Override
         public LogicalPlan apply(LogicalPlan query) {
-            return query.transformUpWithSubqueries(new Binding());
+            return bind(query);
         }
     }
 

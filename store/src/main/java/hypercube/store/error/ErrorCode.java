@@ -6,6 +6,7 @@ public enum ErrorCode {
     FAILED(1),
     CANCELLED(1),
     SLACK_EXHAUSTED(1),
+    WORKERS_LOST(1),
     CORRUPT_STORE(1),
 
     // Bad input: the same request would fail again.
