@@ -17,6 +17,7 @@
     <module>core</module>
     <module>spark</module>
     <module>store</module>
+    <module>gateway</module>
     <module>cluster</module>
     <module>cli</module>
   </modules>

@@ -1,0 +1,31 @@
+package hypercube.gateway.result;
+
+import java.io.Serializable;
+import java.util.List;
+import java.util.stream.StreamSupport;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.types.StructType;
+
+/** The first rows of a result, and how many it has in all. */
+public record Preview(List<InternalRow> first, long rows) {
+    private record Reply(PackedRows first, long rows) implements Serializable {}
+
+    public static Preview of(Dataset<?> query, int maxRows) {
+        StructType schema = query.schema();
+        List<Reply> replies = Job.run(query, (rows, tasks) -> {
+            var first = PackedRows.take(rows, schema, maxRows, Integer.MAX_VALUE);
+            long count = first.count();
+            for (; rows.hasNext(); count++) {
+                rows.next();
+            }
+            return new Reply(first, count);
+        });
+        return new Preview(
+                replies.stream()
+                        .flatMap(reply -> StreamSupport.stream(reply.first().spliterator(), false))
+                        .limit(maxRows)
+                        .toList(),
+                replies.stream().mapToLong(Reply::rows).sum());
+    }
+}

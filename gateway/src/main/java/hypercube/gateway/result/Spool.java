@@ -1,0 +1,88 @@
+package hypercube.gateway.result;
+
+import com.google.common.hash.Hashing;
+import hypercube.gateway.Disk;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.UUID;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+
+/** Files on their way between a client's machine and the cluster: large results going out, and inputs coming in. */
+public record Spool(Path root) {
+    private static final int CHUNK_BYTES = 8 << 20;
+    private static final Duration KEPT = Duration.ofDays(1);
+
+    /** A folder for one run's attempts, even if the query's id has been used before. */
+    public Path scratch(String user, String id) {
+        return new Path(folder(user, id), UUID.randomUUID().toString());
+    }
+
+    public void keep(String user, String id, Result result) throws IOException {
+        for (int i = 0; i < result.parts().size(); i++) {
+            Disk.of(root).delete(part(user, id, i), false);
+            Disk.rename(result.parts().get(i), part(user, id, i));
+        }
+    }
+
+    /** The next chunk of a part; empty at its end. */
+    public byte[] fetch(String user, String id, int part, long offset) throws IOException {
+        try {
+            Path file = part(user, id, part);
+            boolean within =
+                    offset >= 0 && offset < Disk.of(root).getFileStatus(file).getLen();
+            return within ? Disk.read(file, offset, CHUNK_BYTES) : new byte[0];
+        } catch (FileNotFoundException e) {
+            throw new CodedException(ErrorCode.FILE_NOT_FOUND, "No part %d is kept of query %s.".formatted(part, id));
+        }
+    }
+
+    public void release(String user, String id) throws IOException {
+        Disk.of(root).delete(folder(user, id), true);
+    }
+
+    /** Begins a file at offset 0, and otherwise adds to its end. */
+    public Path upload(String name, long offset, byte[] bytes) throws IOException {
+        if (name.isEmpty()
+                || name.startsWith("/")
+                || name.contains(":")
+                || ("/" + name + "/").matches("(?s).*/\\.{0,2}/.*")) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION, "An upload needs a plain relative name, not '" + name + "'.");
+        }
+        var file = new Path(root, "upload-" + name);
+        var disk = Disk.of(root);
+        long length =
+                offset == 0 || !disk.exists(file) ? 0 : disk.getFileStatus(file).getLen();
+        if (offset != length) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION, "%s has %d bytes, so it cannot go on at %d.".formatted(name, length, offset));
+        }
+        try (var out = offset == 0 ? disk.create(file) : disk.append(file)) {
+            out.write(bytes);
+        }
+        return disk.makeQualified(file);
+    }
+
+    /** Removes what clients have abandoned. */
+    public void sweep() throws IOException {
+        var disk = Disk.of(root);
+        for (FileStatus entry : disk.exists(root) ? disk.listStatus(root) : new FileStatus[0]) {
+            if (entry.getModificationTime() < System.currentTimeMillis() - KEPT.toMillis()) {
+                disk.delete(entry.getPath(), true);
+            }
+        }
+    }
+
+    private Path folder(String user, String id) {
+        return new Path(root, "result-" + Hashing.sha256().hashString(user + "/" + id, StandardCharsets.UTF_8));
+    }
+
+    private Path part(String user, String id, int index) {
+        return new Path(folder(user, id), "part-" + index);
+    }
+}
