@@ -1,0 +1,72 @@
+package hypercube.gateway.access;
+
+import java.util.Set;
+import org.apache.spark.sql.catalyst.analysis.LocalTempView$;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedIdentifier;
+import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.execution.command.CreateSQLFunctionCommand;
+import org.apache.spark.sql.execution.command.CreateViewCommand;
+import org.apache.spark.sql.execution.command.ResetCommand;
+import org.apache.spark.sql.execution.command.SetCommand;
+import scala.Product;
+import scala.collection.Iterator;
+
+/**
+ * The SQL that an analyst may send. It looks at what the parser made, before anything is resolved or run, and refuses
+ * every operator that is not named here, so that what a new Spark adds starts out forbidden.
+ */
+public final class StatementGuard {
+    private static final Set<String> ALLOWED = Set.of("""
+            Aggregate Deduplicate Distinct Except Filter Generate GlobalLimit Intersect Join LateralJoin LocalLimit
+            LocalRelation Offset OneRowRelation PipeOperator Pivot Project RepartitionByExpression ResolvedInlineTable
+            Sample Sort SubqueryAlias Union Unpivot UnresolvedHaving UnresolvedHint UnresolvedInlineTable
+            UnresolvedRelation UnresolvedSubqueryColumnAliases UnresolvedTVFAliases UnresolvedTableValuedFunction
+            UnresolvedWith WithWindowDefinition NameParameterizedQuery
+
+            Call UnresolvedProcedure ExplainCommand DescribeColumn DescribeFunction DescribeQueryCommand
+            DescribeRelation DescribeProcedureCommand ShowColumns ShowFunctions ShowNamespacesCommand
+            ShowProceduresCommand ShowTables ShowViews CurrentNamespace$ UnresolvedFunctionName UnresolvedNamespace
+            UnresolvedTableOrView
+
+            CreateViewCommand DropView UnresolvedIdentifier CreateSQLFunctionCommand SetCommand ResetCommand
+            """.split("\\s+"));
+
+    private StatementGuard() {}
+
+    /** Looks through every field, since subqueries and a command's query are not among a plan's children. */
+    public static void check(User user, Object parsed) {
+        if (parsed instanceof LogicalPlan plan) {
+            checkOperator(user, plan);
+        }
+        Iterator<?> parts = parsed instanceof scala.collection.Iterable<?> items
+                ? items.iterator()
+                : parsed instanceof Product product ? product.productIterator() : null;
+        while (parts != null && parts.hasNext()) {
+            check(user, parts.next());
+        }
+    }
+
+    private static void checkOperator(User user, LogicalPlan plan) {
+        String name = plan.getClass().getSimpleName();
+        if (!ALLOWED.contains(name)) {
+            throw user.forbidden("use this kind of statement (" + name + ")");
+        } else if (plan instanceof UnresolvedRelation table && !table.options().isEmpty()) {
+            throw user.forbidden("pass options to a table");
+        } else if (plan instanceof CreateViewCommand view && view.viewType() != LocalTempView$.MODULE$
+                || plan instanceof CreateSQLFunctionCommand function && !function.isTemp()
+                || plan instanceof UnresolvedIdentifier dropped
+                        && dropped.nameParts().size() > 1) {
+            throw user.forbidden("change what other sessions see");
+        } else if (plan instanceof ResetCommand reset) {
+            SessionSettings.checkUnset(user, reset.config().getOrElse(() -> "*"));
+        } else if (plan instanceof SetCommand set) {
+            String key = set.kv().isEmpty() ? "*" : set.kv().get()._1();
+            if (set.kv().isEmpty() || set.kv().get()._2().isEmpty()) {
+                SessionSettings.checkRead(user, key);
+            } else {
+                SessionSettings.checkSet(user, key, set.kv().get()._2().get());
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package hypercube.gateway.access;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+
+/**
+ * Someone whom the gateway knows.
+ *
+ * @param queries how many of their queries may run at once
+ * @param estimatedRows the largest estimate at which one of them still runs
+ */
+public record User(String name, Role role, int queries, long estimatedRows) {
+    public static User operator(String name) {
+        return new User(name, Role.OPERATOR, Integer.MAX_VALUE, Long.MAX_VALUE);
+    }
+
+    public boolean mayDoAnything() {
+        return role == Role.OPERATOR;
+    }
+
+    /** @param act completes "an analyst may not" */
+    public CodedException forbidden(String act) {
+        return new CodedException(ErrorCode.FORBIDDEN, "%s is an analyst, and may not %s.".formatted(name, act));
+    }
+}
