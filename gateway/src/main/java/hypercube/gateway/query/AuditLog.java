@@ -1,0 +1,98 @@
+package hypercube.gateway.query;
+
+import hypercube.gateway.Json;
+import hypercube.store.error.CodedException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Who ran what on which version, as a line of JSON when it starts and another when it ends. A query whose start
+ * cannot be logged does not run.
+ */
+public final class AuditLog {
+    private final String gateway;
+    private final Writer out;
+
+    AuditLog(String gateway, Optional<Path> file) throws IOException {
+        this.gateway = gateway;
+        if (file.isPresent()) {
+            Files.createDirectories(file.get().toAbsolutePath().getParent());
+            out = Files.newBufferedWriter(file.get(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        } else {
+            out = Writer.nullWriter();
+        }
+    }
+
+    /** Logs an act that is no query, such as revoking a token. */
+    public void did(String user, String action, Map<String, ?> details) {
+        write(user, action, "complete", details);
+    }
+
+    /** Logs the refusal and returns it, to be thrown. */
+    public CodedException refused(String user, String action, CodedException why) {
+        writeIfPossible(user, action, "refused", Map.of("code", why.code(), "message", why.reason()));
+        return why;
+    }
+
+    void started(Query query) {
+        Request request = query.request();
+        var details = details(query);
+        details.put("text", request.text());
+        write(request.user().name(), request.action(), "started", details);
+    }
+
+    void ended(Query query) {
+        Request request = query.request();
+        var details = details(query);
+        details.put("seconds", query.elapsed().toMillis() / 1e3);
+        details.put("estimated_rows", query.report().estimate().rows());
+        details.put("shuffled_rows", query.report().shuffledRows());
+        query.failure()
+                .ifPresent(why ->
+                        details.putAll(Map.of("code", why.code(), "message", why.message(), "text", request.text())));
+        writeIfPossible(request.user().name(), request.action(), query.state().word(), details);
+    }
+
+    private static Map<String, Object> details(Query query) {
+        var details = new LinkedHashMap<String, Object>();
+        details.put("id", query.request().id());
+        details.put("analyst", query.request().group());
+        for (String field : List.of("version", "out", "result_rows")) {
+            query.fact(field).ifPresent(value -> details.put(field, value));
+        }
+        return details;
+    }
+
+    private void writeIfPossible(String user, String action, String status, Map<String, ?> details) {
+        try {
+            write(user, action, status, details);
+        } catch (UncheckedIOException e) {
+            LoggerFactory.getLogger(AuditLog.class).error("Not audited: {} {} {}", user, action, status, e);
+        }
+    }
+
+    private synchronized void write(String user, String action, String status, Map<String, ?> details) {
+        var line = new LinkedHashMap<String, Object>();
+        line.put("time", Instant.now().toString());
+        line.put("gateway", gateway);
+        line.put("user", user);
+        line.put("action", action);
+        line.put("status", status);
+        line.putAll(details);
+        try {
+            out.append(Json.write(line)).append('\n').flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException("The audit log cannot be written: " + e.getMessage(), e);
+        }
+    }
+}

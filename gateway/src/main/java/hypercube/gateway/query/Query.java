@@ -1,0 +1,197 @@
+package hypercube.gateway.query;
+
+import hypercube.core.report.Estimate;
+import hypercube.core.report.Report;
+import hypercube.gateway.Failure;
+import hypercube.spark.Watch;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** What is known of one query or load, from its arrival until after its end. Any thread may ask. */
+public final class Query {
+    public enum State {
+        QUEUED,
+        RUNNING,
+        COMPLETE,
+        FAILED;
+
+        public String word() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public record Status(State state, String phase, double progress, Optional<Estimate> estimate) {}
+
+    private static final Duration ANNOUNCEMENT = Duration.ofSeconds(5);
+    private static final Report NO_JOIN = new Report(new Estimate(List.of(), List.of(), List.of()), List.of(), 0);
+
+    private final Request request;
+    private final String session;
+    private final Instant arrived = Instant.now();
+    private final long arrivedNanos = System.nanoTime();
+    private final Map<String, Object> facts = new ConcurrentHashMap<>();
+    private final CompletableFuture<Failure> stopped = new CompletableFuture<>();
+
+    private volatile State state = State.QUEUED;
+    private volatile Duration queued;
+    private volatile Duration took;
+    private volatile Watch watch;
+    private volatile Report report = NO_JOIN;
+    private volatile Estimate estimate;
+    private volatile Failure failure;
+
+    /** Guarded by this, which is never held while calling the engine: the engine calls back. */
+    private boolean estimateTaken = true;
+
+    Query(Request request, String session) {
+        this.request = request;
+        this.session = session;
+    }
+
+    public Request request() {
+        return request;
+    }
+
+    String session() {
+        return session;
+    }
+
+    public Instant arrived() {
+        return arrived;
+    }
+
+    public State state() {
+        return state;
+    }
+
+    public Duration elapsed() {
+        return took != null ? took : Duration.ofNanos(System.nanoTime() - arrivedNanos);
+    }
+
+    /** Adds a field to the report, such as the version read. */
+    public void note(String field, Object value) {
+        facts.put(field, value);
+    }
+
+    /** Ends the query from outside, for this reason unless it was stopped before. */
+    public void stop(ErrorCode code, String reason) {
+        stopped.complete(new Failure(code, reason));
+    }
+
+    CompletableFuture<Failure> stopped() {
+        return stopped;
+    }
+
+    public void failIfStopped() {
+        if (stopped.isDone()) {
+            throw stopped.join().exception();
+        }
+    }
+
+    /** Returns early if there is an estimate that no client has taken, or the query has ended. */
+    public Status awaitStatus(Duration wait) throws InterruptedException {
+        synchronized (this) {
+            await(wait, () -> !estimateTaken || !live());
+            estimateTaken = true;
+            notifyAll();
+        }
+        return status();
+    }
+
+    public synchronized void awaitEnd(Duration wait) throws InterruptedException {
+        await(wait, () -> !live());
+    }
+
+    public boolean live() {
+        return took == null;
+    }
+
+    public Status status() {
+        State now = state;
+        Watch running = watch;
+        return running == null
+                ? new Status(now, now.word(), now == State.COMPLETE ? 1 : 0, Optional.ofNullable(estimate))
+                : new Status(now, running.phase(), running.progress(), Optional.ofNullable(estimate));
+    }
+
+    public Report report() {
+        Watch running = watch;
+        return running == null ? report : running.report();
+    }
+
+    public Optional<Failure> failure() {
+        return Optional.ofNullable(failure);
+    }
+
+    /** The report under the names that JSON output gives them, as it reads once the query is in this state. */
+    public Map<String, Object> fields(State as) {
+        var fields = new LinkedHashMap<String, Object>();
+        fields.put("status", as.word());
+        fields.put("id", request.id());
+        fields.putAll(facts);
+        fields.put("seconds", List.of(elapsed().toNanos() / 1e9));
+        fields.put("queued_seconds", (queued == null ? elapsed() : queued).toNanos() / 1e9);
+        failure().ifPresent(why -> fields.put("error", Map.of("code", why.code(), "message", why.message())));
+        fields.putAll(report().fields());
+        return fields;
+    }
+
+    public Optional<Object> fact(String field) {
+        return Optional.ofNullable(facts.get(field));
+    }
+
+    void start(Watch watch) {
+        this.watch = watch;
+        state = State.RUNNING;
+        queued = elapsed();
+    }
+
+    /** Hears from the engine before a block's rows move. Throwing keeps them where they are. */
+    synchronized void estimated(Estimate soFar) {
+        estimate = soFar;
+        long limit = request.user().estimatedRows();
+        if (soFar.rows() > limit) {
+            throw new CodedException(
+                    ErrorCode.FORBIDDEN,
+                    "The query would shuffle %,d rows, and the limit of %s is %,d. EXPLAIN says how to ship fewer."
+                            .formatted(soFar.rows(), request.user().name(), limit));
+        }
+        estimateTaken = false;
+        notifyAll();
+        try {
+            await(request.announce() ? ANNOUNCEMENT : Duration.ZERO, () -> estimateTaken);
+        } catch (InterruptedException e) {
+            stop(ErrorCode.CANCELLED, "The query was cancelled.");
+        }
+        failIfStopped();
+    }
+
+    void end(Optional<Failure> outcome) {
+        report = report();
+        failure = outcome.orElse(null);
+        state = outcome.isPresent() ? State.FAILED : State.COMPLETE;
+        watch = null;
+        synchronized (this) {
+            took = elapsed();
+            notifyAll();
+        }
+    }
+
+    private void await(Duration wait, BooleanSupplier done) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + wait.toNanos();
+        while (!done.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package hypercube.gateway.query;
+
+import hypercube.gateway.Failure;
+import hypercube.gateway.Setting;
+import hypercube.spark.Hypercube;
+import hypercube.spark.Watch;
+import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import hypercube.store.version.Hold;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.spark.SparkContext;
+import org.apache.spark.sql.classic.SparkSession;
+
+/** A query's way through the gateway: it arrives, waits for workers and for its turn, runs, and ends. */
+public final class Run {
+    private static final String JOB_GROUP = "hypercube-";
+    private static final String POOL = "spark.scheduler.pool";
+    private static final long POLL_MILLIS = 20;
+
+    private final Desk desk;
+    private final Query query;
+    private final SparkSession session;
+    private final SparkContext spark;
+    private final String jobGroup = JOB_GROUP + UUID.randomUUID();
+    private Admission.Ticket ticket;
+    private Watch watch;
+    private Optional<Hold> hold = Optional.empty();
+
+    public Run(Desk desk, SparkSession session, Request request) {
+        this.desk = desk;
+        this.query = new Query(request, session.sessionUUID());
+        this.session = session;
+        this.spark = session.sparkContext();
+        desk.queries().add(query);
+    }
+
+    /** Whether this thread works for a query that has been admitted. */
+    public static boolean admitted(SparkContext spark) {
+        return String.valueOf(spark.getLocalProperty("spark.jobGroup.id")).startsWith(JOB_GROUP);
+    }
+
+    public Query query() {
+        return query;
+    }
+
+    /** Settles the version that whatever the work plans will read, and keeps it from expiry until the query ends. */
+    public <T> T onOneVersion(Callable<T> work) throws Exception {
+        hold = VersionCatalog.of(session).hold(session);
+        if (hold.isEmpty()) {
+            return work.call();
+        }
+        query.note("version", hold.get().version().number());
+        return VersionCatalog.reading(hold.get(), () -> {
+            try {
+                return work.call();
+            } catch (Exception e) {
+                throw ExceptionUtils.asRuntimeException(e);
+            }
+        });
+    }
+
+    /** Waits, within bounds, until the query may run. From then on, this thread's jobs are the query's. */
+    public void admit() throws InterruptedException {
+        Request request = query.request();
+        ticket = desk.admission().enter(request.user(), request.group());
+        int pool = awaitTurn();
+        awaitWorkers();
+        desk.audit().started(query);
+        spark.setJobGroup(jobGroup, request.group() + ": " + request.text(), true);
+        spark.setLocalProperty(POOL, "share-" + pool);
+        watch = Hypercube.watch(session, query::estimated);
+        query.start(watch);
+        query.stopped()
+                .thenAccept(why -> spark.cancelJobGroupAndFutureJobs(
+                        jobGroup, why.exception().getMessage()));
+    }
+
+    public void succeed() {
+        end(Optional.empty());
+    }
+
+    /** Returns what to throw at the client. */
+    public CodedException fail(Throwable thrown) {
+        Failure seen = Failure.of(thrown);
+        // A load that was stopped while it published may still have been published.
+        Failure why = seen.code() == ErrorCode.OUTCOME_UNKNOWN
+                ? seen
+                : query.stopped().getNow(seen);
+        if (why.code() == ErrorCode.FAILED) {
+            Desk.LOG.warn("Query {} failed", query.request().id(), thrown);
+        }
+        if (watch != null) {
+            spark.cancelJobGroup(jobGroup, why.message());
+        }
+        end(Optional.of(why));
+        return why.exception();
+    }
+
+    private int awaitTurn() throws InterruptedException {
+        CompletableFuture<Integer> turn = ticket.turn();
+        Duration wait = Setting.QUEUE_WAIT.duration(desk.conf());
+        var moved = new CountDownLatch(1);
+        CompletableFuture.anyOf(turn, query.stopped()).thenRun(moved::countDown);
+        if (!moved.await(wait.toMillis(), TimeUnit.MILLISECONDS)) {
+            throw new CodedException(
+                    ErrorCode.LIMIT_REACHED,
+                    "The query waited %d s for its turn, behind %d running. Try later."
+                            .formatted(wait.toSeconds(), desk.admission().running()));
+        }
+        query.failIfStopped();
+        return turn.join();
+    }
+
+    /** The desk stops every query if workers stay too few, which bounds this wait. */
+    private void awaitWorkers() throws InterruptedException {
+        while (!desk.enoughWorkers() || !desk.workers().settled()) {
+            query.failIfStopped();
+            Thread.sleep(POLL_MILLIS);
+        }
+    }
+
+    private void end(Optional<Failure> outcome) {
+        try {
+            if (watch != null) {
+                watch.close();
+                spark.clearJobGroup();
+                spark.setLocalProperty(POOL, null);
+            }
+            query.end(outcome);
+        } finally {
+            desk.queries().retire(query);
+            if (ticket != null) {
+                ticket.close();
+            }
+        }
+        hold.ifPresent(Hold::close);
+        desk.totals().add(query);
+        desk.audit().ended(query);
+    }
+}
