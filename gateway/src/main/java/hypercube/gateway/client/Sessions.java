@@ -1,0 +1,52 @@
+package hypercube.gateway.client;
+
+import hypercube.gateway.Setting;
+import hypercube.gateway.query.Desk;
+import hypercube.gateway.query.Workers;
+import hypercube.gateway.sql.DriverSettings;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.spark.SparkConf;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+
+/** Two ways to a session that speaks the SQL of docs/sql.md: in this process, or at a gateway. */
+public final class Sessions {
+    private Sessions() {}
+
+    /** Spark's local mode over {@code home/store}. System properties that begin with "spark." apply. */
+    public static SparkSession embedded(Path home) {
+        SparkConf conf = new SparkConf()
+                .setAppName("hypercube")
+                .set(Setting.STORE.key(), home.toAbsolutePath().resolve("store").toString())
+                .setIfMissing("spark.master", "local[*]")
+                .setIfMissing("spark.driver.host", "127.0.0.1")
+                .setIfMissing("spark.driver.bindAddress", "127.0.0.1")
+                .setIfMissing("spark.ui.enabled", "false");
+        var session = org.apache.spark.sql.classic.SparkSession.builder()
+                .config(DriverSettings.addTo(conf))
+                .create();
+        var spark = session.sparkContext();
+        Desk.open(spark, new Workers.Local(spark.defaultParallelism()), Optional.empty());
+        return session;
+    }
+
+    /**
+     * One gateway. Requests fail rather than retry when it is gone, so that the caller can turn to another.
+     *
+     * @param url {@code sc://host:port}, and for a secure gateway {@code /;token=TOKEN}, with {@code ;ca=FILE} if the
+     *     JVM does not already trust its certificate
+     */
+    public static SparkSession remote(String url) {
+        return Remote.connect(url);
+    }
+
+    /** Runs a statement with named arguments, in one round trip. */
+    public static List<Row> call(SparkSession session, String sql, Map<String, ?> arguments) {
+        return session instanceof org.apache.spark.sql.classic.SparkSession
+                ? session.sql(sql, Map.<String, Object>copyOf(arguments)).collectAsList()
+                : Remote.call(session, sql, arguments);
+    }
+}

@@ -1,0 +1,43 @@
+package hypercube.gateway.sql;
+
+import hypercube.gateway.Setting;
+import hypercube.spark.HypercubeExtension;
+import hypercube.store.catalog.OneVersionExtension;
+import hypercube.store.catalog.VersionCatalog;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.SparkConf;
+
+/** Makes a Spark driver ours, in the embedded mode and in a gateway alike. What is already set stays. */
+public final class DriverSettings {
+    private static final Map<String, String> DEFAULTS = Map.ofEntries(
+            Map.entry("spark.scheduler.mode", "FAIR"),
+            Map.entry("spark.sql.session.timeZone", "UTC"),
+            // Sessions share a class loader, and so the code that Spark has generated.
+            Map.entry("spark.sql.artifact.isolation.enabled", "false"),
+            // Thousands of small queries: describe each briefly, remember few, and free their shuffles soon.
+            Map.entry("spark.sql.ui.explainMode", "simple"),
+            Map.entry("spark.sql.ui.retainedExecutions", "200"),
+            Map.entry("spark.ui.retainedJobs", "200"),
+            Map.entry("spark.ui.retainedStages", "200"),
+            Map.entry("spark.ui.retainedTasks", "2000"),
+            Map.entry("spark.cleaner.periodicGC.interval", "2min"),
+            Map.entry(
+                    "spark.sql.warehouse.dir",
+                    Path.of(System.getProperty("java.io.tmpdir"), "hypercube-warehouse")
+                            .toUri()
+                            .toString()));
+
+    private DriverSettings() {}
+
+    public static SparkConf addTo(SparkConf conf) {
+        DEFAULTS.forEach(conf::setIfMissing);
+        VersionCatalog.settings(Setting.STORE.text(conf), GatewayCatalog.class).forEach(conf::set);
+        String ours = Stream.of(OneVersionExtension.class, HypercubeExtension.class, GatewayExtension.class)
+                .map(Class::getName)
+                .collect(Collectors.joining(","));
+        return conf.set("spark.sql.extensions", ours + "," + conf.get("spark.sql.extensions", ""));
+    }
+}

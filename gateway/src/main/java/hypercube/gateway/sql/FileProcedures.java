@@ -1,0 +1,92 @@
+package hypercube.gateway.sql;
+
+import static hypercube.gateway.access.Role.ANALYST;
+import static hypercube.gateway.access.Role.OPERATOR;
+import static hypercube.gateway.sql.Procedure.optional;
+import static hypercube.gateway.sql.Procedure.required;
+import static org.apache.spark.sql.types.DataTypes.BinaryType;
+import static org.apache.spark.sql.types.DataTypes.IntegerType;
+import static org.apache.spark.sql.types.DataTypes.LongType;
+import static org.apache.spark.sql.types.DataTypes.StringType;
+
+import hypercube.gateway.Disk;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.apache.hadoop.fs.Path;
+
+/** The procedures that carry files between a client's machine and the cluster, which SQL alone connects. */
+final class FileProcedures {
+    private static final int MAX_NOTE_BYTES = 64 << 20;
+
+    static final List<Procedure> ALL = List.of(
+            new Procedure(
+                    "fetch",
+                    "Gives the next bytes of a large result that `run` has kept for the client.",
+                    ANALYST,
+                    List.of(required("id", StringType), required("part", IntegerType), optional("offset", LongType)),
+                    FileProcedures::fetch),
+            new Procedure(
+                    "release",
+                    "Removes a result that has been fetched.",
+                    ANALYST,
+                    List.of(required("id", StringType)),
+                    FileProcedures::release),
+            new Procedure(
+                    "upload",
+                    "Adds bytes to a file that is to be loaded.",
+                    OPERATOR,
+                    List.of(required("name", StringType), required("offset", LongType), required("bytes", BinaryType)),
+                    FileProcedures::upload),
+            new Procedure(
+                    "save",
+                    "Replaces a small text file among the caller's results, atomically.",
+                    ANALYST,
+                    List.of(required("url", StringType), required("text", StringType)),
+                    FileProcedures::save),
+            new Procedure(
+                    "recall",
+                    "Gives a small text file among the caller's results, or NULL if there is none.",
+                    ANALYST,
+                    List.of(required("url", StringType)),
+                    FileProcedures::recall));
+
+    private FileProcedures() {}
+
+    private static Answer fetch(Call call) throws IOException {
+        var spool = call.desk().spool();
+        return Answer.row("bytes BINARY", (Object)
+                spool.fetch(call.user().name(), call.text("id"), call.need("part", Integer.class), offset(call)));
+    }
+
+    private static Answer release(Call call) throws IOException {
+        call.desk().spool().release(call.user().name(), call.text("id"));
+        return Answer.row("id STRING", call.text("id"));
+    }
+
+    private static Answer upload(Call call) throws IOException {
+        Path file = call.desk().spool().upload(call.text("name"), offset(call), call.need("bytes", byte[].class));
+        return Answer.row("url STRING", file.toString());
+    }
+
+    private static Answer save(Call call) throws IOException {
+        Path file = call.place("url");
+        Disk.replace(file, call.text("text"));
+        return Answer.row("url STRING", file.toString());
+    }
+
+    private static Answer recall(Call call) throws IOException {
+        String text;
+        try {
+            text = new String(Disk.read(call.place("url"), 0, MAX_NOTE_BYTES), StandardCharsets.UTF_8);
+        } catch (FileNotFoundException e) {
+            text = null;
+        }
+        return Answer.row("text STRING", text);
+    }
+
+    private static long offset(Call call) {
+        return call.number("offset", 0, 0, Long.MAX_VALUE);
+    }
+}

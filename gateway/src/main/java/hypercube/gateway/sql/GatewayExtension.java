@@ -1,0 +1,16 @@
+package hypercube.gateway.sql;
+
+import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.SparkSessionExtensionsProvider;
+import org.apache.spark.sql.classic.SparkSession;
+import scala.runtime.BoxedUnit;
+
+/** What every session gets, embedded or behind a gateway. */
+public final class GatewayExtension implements SparkSessionExtensionsProvider {
+    @Override
+    public BoxedUnit apply(SparkSessionExtensions extensions) {
+        extensions.injectParser((session, parser) -> new GatewayParser((SparkSession) session, parser));
+        extensions.injectPlanNormalizationRule(session -> new AnswerWithoutWorkers());
+        return BoxedUnit.UNIT;
+    }
+}

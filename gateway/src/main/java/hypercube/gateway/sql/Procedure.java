@@ -1,0 +1,85 @@
+package hypercube.gateway.sql;
+
+import hypercube.gateway.Failure;
+import hypercube.gateway.access.Role;
+import hypercube.gateway.query.Desk;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connector.catalog.procedures.BoundProcedure;
+import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
+import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
+import org.apache.spark.sql.connector.expressions.LiteralValue;
+import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.StructType;
+
+/**
+ * One thing that {@code CALL} can do. Whatever its body throws reaches the client as a coded error.
+ *
+ * @param role the least role that may call it
+ */
+record Procedure(String name, String description, Role role, List<ProcedureParameter> parameters, Body body)
+        implements UnboundProcedure {
+
+    interface Body {
+        Answer answer(Call call) throws Exception;
+    }
+
+    static ProcedureParameter required(String name, DataType type) {
+        return ProcedureParameter.in(name, type).build();
+    }
+
+    static ProcedureParameter optional(String name, DataType type) {
+        return ProcedureParameter.in(name, type)
+                .defaultValue(new LiteralValue<>(null, type))
+                .build();
+    }
+
+    @Override
+    public BoundProcedure bind(StructType inputType) {
+        return new Bound(this);
+    }
+
+    private Answer answer(InternalRow arguments) {
+        Desk desk = Desk.current();
+        var session = SparkSession.active();
+        var call = new Call(desk, session, desk.caller(session), this, arguments);
+        if (role == Role.OPERATOR && !call.user().mayDoAnything()) {
+            throw desk.audit().refused(call.user().name(), name, call.user().forbidden("call " + name));
+        }
+        try {
+            return body.answer(call);
+        } catch (Exception e) {
+            throw Failure.of(e).exception();
+        }
+    }
+
+    private record Bound(Procedure procedure) implements BoundProcedure {
+        @Override
+        public String name() {
+            return procedure.name;
+        }
+
+        @Override
+        public String description() {
+            return procedure.description;
+        }
+
+        @Override
+        public ProcedureParameter[] parameters() {
+            return procedure.parameters.toArray(ProcedureParameter[]::new);
+        }
+
+        @Override
+        public boolean isDeterministic() {
+            return false;
+        }
+
+        @Override
+        public Iterator<Scan> call(InternalRow arguments) {
+            return List.<Scan>of(procedure.answer(arguments)).iterator();
+        }
+    }
+}

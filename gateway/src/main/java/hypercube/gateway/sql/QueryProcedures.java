@@ -1,0 +1,146 @@
+package hypercube.gateway.sql;
+
+import static hypercube.gateway.access.Role.ANALYST;
+import static hypercube.gateway.sql.Procedure.optional;
+import static hypercube.gateway.sql.Procedure.required;
+import static org.apache.spark.sql.types.DataTypes.BooleanType;
+import static org.apache.spark.sql.types.DataTypes.IntegerType;
+import static org.apache.spark.sql.types.DataTypes.StringType;
+
+import hypercube.core.report.Estimate;
+import hypercube.gateway.Json;
+import hypercube.gateway.query.Query;
+import hypercube.gateway.query.Run;
+import hypercube.gateway.result.Preview;
+import hypercube.gateway.result.Publication;
+import hypercube.gateway.result.Result;
+import hypercube.spark.Hypercube;
+import java.util.List;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.classic.Dataset;
+import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
+
+/** The procedures that take a query's text. */
+final class QueryProcedures {
+    private static final int MAX_SHOWN_ROWS = 100_000;
+    private static final String RUN_COLUMNS = "report STRING, parquet BINARY";
+    private static final ProcedureParameter SQL = required("sql", StringType);
+    private static final ProcedureParameter ID = optional("id", StringType);
+    private static final ProcedureParameter ANNOUNCE = optional("announce", BooleanType);
+
+    static final List<Procedure> ALL = List.of(
+            new Procedure(
+                    "check",
+                    "Finds a query's mistakes without running it.",
+                    ANALYST,
+                    List.of(SQL),
+                    QueryProcedures::check),
+            new Procedure(
+                    "explain",
+                    "Plans a query and gives its estimate. No row moves.",
+                    ANALYST,
+                    List.of(SQL, ID),
+                    withQuery(QueryProcedures::explain)),
+            new Procedure(
+                    "explain_analyze",
+                    "Runs a query, drops its rows, and sets what happened beside the estimate.",
+                    ANALYST,
+                    List.of(SQL, ID, ANNOUNCE),
+                    withQuery(QueryProcedures::explainAnalyze)),
+            new Procedure(
+                    "show",
+                    "Runs a query and gives its first rows.",
+                    ANALYST,
+                    List.of(SQL, optional("max_rows", IntegerType), ID, ANNOUNCE),
+                    withQuery(QueryProcedures::show)),
+            new Procedure(
+                    "run",
+                    "Runs a query, and publishes its result as Parquet or hands it to the client.",
+                    ANALYST,
+                    List.of(SQL, optional("out", StringType), ID, optional("analyst", StringType), ANNOUNCE),
+                    withQuery(
+                            (call, run, query) -> call.find("out", String.class).isPresent()
+                                    ? publish(call, run, query)
+                                    : handOver(call, run, query))));
+
+    private interface Body {
+        Answer answer(Call call, Run run, Dataset<Row> query) throws Exception;
+    }
+
+    private QueryProcedures() {}
+
+    /** Mistakes are found before the query waits for anything, and its version is settled once. */
+    private static Procedure.Body withQuery(Body body) {
+        return call -> call.tracked(
+                call.text("sql"),
+                run -> run.onOneVersion(() -> {
+                    Dataset<Row> query = QueryText.analyse(call.session(), call.text("sql"));
+                    run.query().note("columns", List.of(query.columns()));
+                    return body.answer(call, run, query);
+                }));
+    }
+
+    private static Answer check(Call call) throws Exception {
+        return Answer.row(
+                "columns STRING",
+                QueryText.analyse(call.session(), call.text("sql")).schema().toDDL());
+    }
+
+    private static Answer explain(Call call, Run run, Dataset<Row> query) throws Exception {
+        run.admit();
+        Estimate estimate = Hypercube.explain(query);
+        var fields = estimate.fields();
+        run.query().fact("version").ifPresent(version -> fields.put("version", version));
+        return Answer.row("estimate STRING, text STRING", Json.write(fields), estimate.text());
+    }
+
+    private static Answer explainAnalyze(Call call, Run run, Dataset<Row> query) throws Exception {
+        preview(run, query, 0);
+        return Answer.row(StatusProcedures.REPORT_COLUMNS, report(run), ReportText.of(run.query()));
+    }
+
+    private static Answer show(Call call, Run run, Dataset<Row> query) throws Exception {
+        Preview preview = preview(run, query, (int) call.number("max_rows", 1000, 0, MAX_SHOWN_ROWS));
+        return new Answer(query.schema(), preview.first().toArray(InternalRow[]::new));
+    }
+
+    private static Answer publish(Call call, Run run, Dataset<Row> query) throws Exception {
+        Path out = call.place("out");
+        run.query().note("out", out.toString());
+        try (var publication = new Publication(out)) {
+            Result result = result(run, query, publication.scratch());
+            publication.publish(result, report(run));
+            return Answer.row(RUN_COLUMNS, report(run), null);
+        }
+    }
+
+    private static Answer handOver(Call call, Run run, Dataset<Row> query) throws Exception {
+        var spool = call.desk().spool();
+        String id = run.query().request().id();
+        Result result = result(run, query, spool.scratch(call.user().name(), id));
+        spool.keep(call.user().name(), id, result);
+        return Answer.row(RUN_COLUMNS, report(run), result.head());
+    }
+
+    private static Preview preview(Run run, Dataset<Row> query, int maxRows) throws InterruptedException {
+        run.admit();
+        Preview preview = Preview.of(query, maxRows);
+        run.query().note("result_rows", preview.rows());
+        return preview;
+    }
+
+    private static Result result(Run run, Dataset<Row> query, Path scratch) throws Exception {
+        run.admit();
+        Result result = Result.of(query, scratch);
+        run.query().failIfStopped();
+        run.query().note("result_rows", result.rows());
+        run.query().note("parts", result.parts().size());
+        return result;
+    }
+
+    private static String report(Run run) {
+        return Json.write(run.query().fields(Query.State.COMPLETE));
+    }
+}

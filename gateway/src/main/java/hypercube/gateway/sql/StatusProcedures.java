@@ -1,0 +1,150 @@
+package hypercube.gateway.sql;
+
+import static hypercube.gateway.access.Role.ANALYST;
+import static hypercube.gateway.sql.Procedure.optional;
+import static hypercube.gateway.sql.Procedure.required;
+import static org.apache.spark.sql.types.DataTypes.LongType;
+import static org.apache.spark.sql.types.DataTypes.StringType;
+
+import hypercube.core.report.Estimate;
+import hypercube.gateway.Json;
+import hypercube.gateway.Setting;
+import hypercube.gateway.query.Desk;
+import hypercube.gateway.query.Query;
+import hypercube.spark.Hypercube;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.apache.spark.sql.RowFactory;
+
+/** The procedures that look at queries, or stop one. None of them waits for workers or for a turn. */
+final class StatusProcedures {
+    static final String REPORT_COLUMNS = "report STRING, text STRING";
+
+    private static final String STATUS_COLUMNS =
+            "state STRING, phase STRING, progress DOUBLE, estimate STRING, text STRING";
+    private static final long MAX_WAIT_MILLIS = 30_000;
+
+    /** A client has a streamed query's last row a moment before the query has ended here. */
+    private static final Duration ENDING = Duration.ofMillis(500);
+
+    static final List<Procedure> ALL = List.of(
+            new Procedure(
+                    "status",
+                    "Gives a query's progress and its estimate so far.",
+                    ANALYST,
+                    List.of(optional("id", StringType), optional("wait_millis", LongType)),
+                    StatusProcedures::status),
+            new Procedure(
+                    "report",
+                    "Gives what a query shuffled, beside its estimate.",
+                    ANALYST,
+                    List.of(optional("id", StringType)),
+                    StatusProcedures::report),
+            new Procedure(
+                    "cancel",
+                    "Stops a query or a load. An operator may name another user.",
+                    ANALYST,
+                    List.of(required("id", StringType), optional("owner", StringType)),
+                    StatusProcedures::cancel),
+            new Procedure(
+                    "queries",
+                    "Lists the queries that wait or run: an analyst's own, or everybody's for an operator.",
+                    ANALYST,
+                    List.of(),
+                    StatusProcedures::queries),
+            new Procedure(
+                    "gateway",
+                    "Tells how busy this gateway is, and how large the cluster.",
+                    ANALYST,
+                    List.of(),
+                    call -> gateway(call.desk())));
+
+    private StatusProcedures() {}
+
+    private static Answer status(Call call) throws InterruptedException {
+        var wait = Duration.ofMillis(call.number("wait_millis", 0, 0, MAX_WAIT_MILLIS));
+        Optional<String> id = call.find("id", String.class);
+        Optional<Query> query = id.isPresent()
+                ? call.desk().queries().await(call.user().name(), id.get(), wait)
+                : call.desk().queries().latest(call.session().sessionUUID());
+        if (query.isEmpty()) {
+            return Answer.row(STATUS_COLUMNS, "unknown", "unknown", 0.0, null, null);
+        }
+        Query.Status status = query.get().awaitStatus(wait);
+        return Answer.row(
+                STATUS_COLUMNS,
+                status.state().word(),
+                status.phase(),
+                status.progress(),
+                status.estimate().map(Estimate::fields).map(Json::write).orElse(null),
+                status.estimate().map(Estimate::text).orElse(null));
+    }
+
+    private static Answer report(Call call) throws InterruptedException {
+        Optional<String> id = call.find("id", String.class);
+        Optional<Query> found = id.isPresent()
+                ? call.desk().queries().find(call.user().name(), id.get())
+                : call.desk().queries().latest(call.session().sessionUUID());
+        if (found.isPresent()) {
+            Query query = found.get();
+            query.awaitEnd(ENDING);
+            return Answer.row(REPORT_COLUMNS, Json.write(query.fields(query.state())), ReportText.of(query));
+        }
+        return Hypercube.latestReport(call.session())
+                .filter(any -> id.isEmpty())
+                .map(report -> Answer.row(REPORT_COLUMNS, Json.write(report.fields()), ReportText.of(report)))
+                .orElseThrow(() -> new CodedException(
+                        ErrorCode.BAD_OPTION,
+                        id.map("This gateway remembers no query '%s' of yours."::formatted)
+                                .orElse("This session has run no query lately.")));
+    }
+
+    private static Answer cancel(Call call) {
+        String caller = call.user().name();
+        String owner = call.find("owner", String.class).orElse(caller);
+        if (!owner.equals(caller) && !call.user().mayDoAnything()) {
+            throw call.desk().audit().refused(caller, "cancel", call.user().forbidden("cancel another's query"));
+        }
+        Optional<Query> query =
+                call.desk().queries().find(owner, call.text("id")).filter(Query::live);
+        query.ifPresent(live -> live.stop(ErrorCode.CANCELLED, "The query was cancelled by " + caller + "."));
+        return Answer.row("cancelled BOOLEAN", query.isPresent());
+    }
+
+    private static Answer queries(Call call) {
+        return Answer.rows(
+                "id STRING, owner STRING, analyst STRING, action STRING, phase STRING, progress DOUBLE,"
+                        + " seconds DOUBLE, estimated_rows BIGINT, text STRING",
+                call.desk().queries().live().stream()
+                        .filter(query -> call.user().mayDoAnything()
+                                || query.request()
+                                        .user()
+                                        .name()
+                                        .equals(call.user().name()))
+                        .map(query -> RowFactory.create(
+                                query.request().id(),
+                                query.request().user().name(),
+                                query.request().group(),
+                                query.request().action(),
+                                query.status().phase(),
+                                query.status().progress(),
+                                query.elapsed().toMillis() / 1e3,
+                                query.status().estimate().map(Estimate::rows).orElse(null),
+                                query.request().text()))
+                        .toList());
+    }
+
+    private static Answer gateway(Desk desk) {
+        return Answer.row(
+                "name STRING, executors INT, running INT, queued INT, machines INT, cores INT",
+                Setting.NAME.text(desk.conf()),
+                desk.workers().held(),
+                desk.queries().count(Query.State.RUNNING),
+                desk.queries().count(Query.State.QUEUED),
+                desk.workers().machines(),
+                desk.workers().cores());
+    }
+}

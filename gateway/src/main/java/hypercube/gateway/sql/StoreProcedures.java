@@ -1,0 +1,177 @@
+package hypercube.gateway.sql;
+
+import static hypercube.gateway.access.Role.ANALYST;
+import static hypercube.gateway.access.Role.OPERATOR;
+import static hypercube.gateway.sql.Procedure.optional;
+import static hypercube.gateway.sql.Procedure.required;
+import static org.apache.spark.sql.types.DataTypes.BooleanType;
+import static org.apache.spark.sql.types.DataTypes.IntegerType;
+import static org.apache.spark.sql.types.DataTypes.LongType;
+import static org.apache.spark.sql.types.DataTypes.StringType;
+import static org.apache.spark.sql.types.DataTypes.createArrayType;
+import static org.apache.spark.sql.types.DataTypes.createMapType;
+
+import com.google.common.collect.Maps;
+import hypercube.store.Expiry;
+import hypercube.store.Generator;
+import hypercube.store.Load;
+import hypercube.store.Retention;
+import hypercube.store.Store;
+import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import hypercube.store.version.Version;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.catalyst.util.MapData;
+
+/** The procedures that make, list, pin and expire load versions. */
+final class StoreProcedures {
+    private static final int MAX_PIN_HOURS = 7 * 24;
+
+    static final List<Procedure> ALL = List.of(
+            new Procedure(
+                    "load",
+                    "Publishes one version, and answers once it is durable.",
+                    OPERATOR,
+                    List.of(
+                            required("tables", createMapType(StringType, createArrayType(StringType))),
+                            optional("append", BooleanType),
+                            optional("key", StringType),
+                            optional("id", StringType)),
+                    StoreProcedures::load),
+            new Procedure(
+                    "generate",
+                    "Writes the reference tables as Parquet, to try things on.",
+                    OPERATOR,
+                    List.of(
+                            required("transfers", LongType),
+                            required("seed", LongType),
+                            required("out", StringType),
+                            optional("id", StringType)),
+                    StoreProcedures::generate),
+            new Procedure(
+                    "versions",
+                    "Lists the published versions, with their tables' rows.",
+                    ANALYST,
+                    List.of(),
+                    StoreProcedures::versions),
+            new Procedure(
+                    "pin",
+                    "Makes the session read one version, and keeps that version from expiry.",
+                    ANALYST,
+                    List.of(
+                            optional("version", LongType),
+                            optional("name", StringType),
+                            optional("hours", IntegerType)),
+                    StoreProcedures::pin),
+            new Procedure(
+                    "unpin",
+                    "Lets a pinned version go. The session reads the latest again.",
+                    ANALYST,
+                    List.of(optional("name", StringType)),
+                    StoreProcedures::unpin),
+            new Procedure(
+                    "expire",
+                    "Expires old versions that nobody reads, and collects what crashed loads left.",
+                    OPERATOR,
+                    List.of(required("keep", IntegerType), optional("older_than_hours", IntegerType)),
+                    StoreProcedures::expire));
+
+    private StoreProcedures() {}
+
+    private static Answer load(Call call) {
+        var load = new Load(
+                call.flag("append") ? Load.Mode.APPEND : Load.Mode.REPLACE,
+                call.find("key", String.class),
+                sources(call));
+        String text = load.sources().stream()
+                .map(source -> source.table() + "=" + source.path())
+                .collect(Collectors.joining(" ", load.mode() + " ", ""));
+        return call.tracked(text, run -> {
+            run.admit();
+            long version = store(call).load(call.session(), load).number();
+            run.query().note("version", version);
+            return Answer.row("version BIGINT", version);
+        });
+    }
+
+    private static List<Load.Source> sources(Call call) {
+        MapData tables = call.need("tables", MapData.class);
+        var sources = new ArrayList<Load.Source>();
+        for (int i = 0; i < tables.numElements(); i++) {
+            String table = tables.keyArray().getUTF8String(i).toString();
+            Object[] paths = tables.valueArray().isNullAt(i)
+                    ? new Object[0]
+                    : tables.valueArray().getArray(i).toObjectArray(StringType);
+            if (paths.length == 0 || Arrays.asList(paths).contains(null)) {
+                throw call.bad("tables", "needs paths for " + table);
+            }
+            Stream.of(paths).forEach(path -> sources.add(new Load.Source(table, path.toString())));
+        }
+        return sources;
+    }
+
+    private static Answer generate(Call call) {
+        long transfers = call.need("transfers", Long.class);
+        long seed = call.need("seed", Long.class);
+        return call.tracked(transfers + " transfers to " + call.text("out"), run -> {
+            run.admit();
+            return Answer.row(
+                    "tables MAP<STRING, BIGINT>",
+                    Generator.generate(call.session(), transfers, seed, call.text("out")));
+        });
+    }
+
+    private static Answer versions(Call call) {
+        return Answer.rows(
+                "version BIGINT, published TIMESTAMP, key STRING, tables MAP<STRING, BIGINT>",
+                store(call).versions().stream()
+                        .map(version -> RowFactory.create(
+                                version.number(),
+                                version.publishedAt(),
+                                version.key().orElse(null),
+                                Maps.transformValues(version.tables(), table -> table.rows())))
+                        .toList());
+    }
+
+    private static Answer pin(Call call) {
+        long version = call.find("version", Long.class)
+                .or(() -> store(call).latest().map(Version::number))
+                .orElseThrow(() -> new CodedException(ErrorCode.UNKNOWN_VERSION, "Nothing has been loaded yet."));
+        store(call).keep(version, pinName(call), Duration.ofHours(call.number("hours", 24, 1, MAX_PIN_HOURS)));
+        call.session().conf().set(VersionCatalog.VERSION, version);
+        return Answer.row("version BIGINT", version);
+    }
+
+    private static Answer unpin(Call call) {
+        store(call).release(pinName(call));
+        call.session().conf().unset(VersionCatalog.VERSION);
+        return Answer.row("unpinned BOOLEAN", true);
+    }
+
+    /** A pin with a name of its own can be renewed or let go from another session, on any gateway. */
+    private static String pinName(Call call) {
+        return call.user().name() + "/"
+                + call.find("name", String.class).orElse(call.session().sessionUUID());
+    }
+
+    private static Answer expire(Call call) {
+        var age = Duration.ofHours(call.number("older_than_hours", 0, 0, Integer.MAX_VALUE));
+        Expiry expiry = store(call).expire(new Retention(call.need("keep", Integer.class), age));
+        call.desk().audit().did(call.user().name(), "expire", Map.of("versions", expiry.expired()));
+        return Answer.rows(
+                "version BIGINT",
+                expiry.expired().stream().map(RowFactory::create).toList());
+    }
+
+    private static Store store(Call call) {
+        return VersionCatalog.of(call.session()).store();
+    }
+}

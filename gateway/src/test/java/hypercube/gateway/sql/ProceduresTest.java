@@ -1,0 +1,205 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import hypercube.gateway.Failure;
+import hypercube.gateway.Json;
+import hypercube.gateway.client.Sessions;
+import hypercube.store.error.ErrorCode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The SQL surface, in the embedded mode. */
+class ProceduresTest {
+    private static final String TRIANGLE =
+            "SELECT * FROM edges a JOIN edges b ON b.src = a.dst JOIN edges c ON c.src = b.dst AND c.dst = a.src";
+
+    @TempDir
+    static Path home;
+
+    private static SparkSession session;
+
+    @BeforeAll
+    static void load() throws IOException {
+        System.setProperty("spark.master", "local[2]");
+        session = Sessions.embedded(home);
+        String edges = Files.writeString(home.resolve("edges.csv"), "src,dst\n1,2\n2,3\n3,1\n3,4\n")
+                .toString();
+        assertEquals(
+                1,
+                row("CALL load(map('edges', array(:path)), key => 'k')", "path", edges)
+                        .getLong(0));
+        assertEquals(
+                2,
+                row("CALL load(map('edges', array(:path)), append => true)", "path", edges)
+                        .getLong(0));
+    }
+
+    @AfterAll
+    static void stop() {
+        session.stop();
+        System.clearProperty("spark.master");
+    }
+
+    @Test
+    void publishesOnceAndLeavesNoDraft() throws IOException {
+        Path out = home.resolve("published/ring");
+        Map<String, String> arguments =
+                Map.of("sql", TRIANGLE, "out", out.toUri().toString());
+        JsonNode report =
+                json(Sessions.call(session, "CALL run(:sql, :out)", arguments).get(0));
+
+        assertEquals("complete", report.get("status").asText());
+        assertEquals(2, report.get("version").asLong());
+        assertEquals(24, report.get("result_rows").asLong());
+        var result = session.read().parquet(out.toString());
+        assertEquals(24, result.count());
+        assertEquals("src_2", result.columns()[4]);
+        assertTrue(Files.readString(out.resolve("_report.json")).contains("\"result_rows\":24"));
+        assertEquals(List.of("ring"), List.of(out.getParent().toFile().list()));
+        assertEquals(
+                ErrorCode.OUTPUT_EXISTS,
+                failure("CALL run(:sql, :out)", arguments).code());
+    }
+
+    @Test
+    void aQueryThatFailsPublishesNothing() {
+        Path out = home.resolve("failed");
+        var failure = failure(
+                "CALL run('SELECT 1 / (dst - 4) FROM edges', :out, id => 'zero')", Map.of("out", out.toString()));
+        assertEquals(ErrorCode.BAD_SQL, failure.code());
+        assertFalse(Files.exists(out));
+        assertEquals(
+                "failed",
+                json(row("CALL report(:id)", "id", "zero")).get("status").asText());
+    }
+
+    @Test
+    void aPinnedVersionIsReadAndOutlivesExpiry() {
+        session.sql("CALL pin(1)");
+        try {
+            assertEquals(0, session.sql("CALL expire(keep => 1)").count());
+            assertEquals(
+                    3,
+                    Sessions.call(session, "CALL show(:sql)", Map.of("sql", TRIANGLE))
+                            .size());
+            assertEquals(
+                    1,
+                    json(row("CALL explain(:sql)", "sql", TRIANGLE))
+                            .get("version")
+                            .asLong());
+        } finally {
+            session.sql("CALL unpin()");
+        }
+        assertEquals(4L, session.sql("CALL versions()").first().getJavaMap(3).get("edges"));
+    }
+
+    @Test
+    void mistakesAreBadInputWithTheirPosition() {
+        Failure misspelt = failure("CALL check(:sql)", Map.of("sql", "SELECT\n scr FROM edges"));
+        assertEquals(ErrorCode.BAD_SQL, misspelt.code());
+        assertTrue(misspelt.message().matches(".*`src`.*line 2 pos 1"), misspelt.message());
+        assertTrue(failure("CALL check('SELEC 1')", Map.of()).message().contains("line 1, pos"));
+        assertEquals(2, failure("CALL run('SET a=b')", Map.of()).exitCode());
+        assertEquals(2, failure("CALL rnu('SELECT 1')", Map.of()).exitCode());
+    }
+
+    @Test
+    void argumentsArriveUntouched() {
+        String sql = "SELECT 'it''s :not \\\\ \"a\" parameter' AS text -- ?";
+        assertEquals(
+                "it's :not \\ \"a\" parameter",
+                row("CALL show(:sql)", "sql", sql).getString(0));
+    }
+
+    @Test
+    void explainAnalyzeTellsWhatHappened() {
+        String text = session.sql("EXPLAIN ANALYZE " + TRIANGLE).first().getAs("text");
+        assertTrue(text.contains("Result: 24 rows of version 2"), text);
+    }
+
+    @Test
+    @Tag("slow")
+    void aLargeResultIsFetchedInOrder() throws IOException {
+        String sql = "SELECT id FROM range(0, 4000000, 1, 4) WHERE id DIV 1000000 IN (1, 3) OR id % 1000 = 0";
+        Row answer = row("CALL run(:sql, id => 'large')", "sql", sql);
+        Path folder = Files.createDirectory(home.resolve("fetched"));
+        var files = new ArrayList<>(List.of(Files.write(folder.resolve("head"), answer.<byte[]>getAs(1))));
+        for (int part = 0; part < json(answer).get("parts").asInt(); part++) {
+            var bytes = new ByteArrayOutputStream();
+            for (byte[] chunk;
+                    (chunk = row("CALL fetch('large', " + part + ", :at)", "at", bytes.size())
+                                            .getAs(0))
+                                    .length
+                            > 0; ) {
+                bytes.writeBytes(chunk);
+            }
+            files.add(Files.write(folder.resolve("part" + part), bytes.toByteArray()));
+        }
+        assertEquals(4, files.size());
+        assertEquals(
+                LongStream.range(0, 4_000_000)
+                        .filter(id -> id / 1_000_000 % 2 == 1 || id % 1000 == 0)
+                        .boxed()
+                        .toList(),
+                files.stream()
+                        .flatMap(file -> session.read().parquet(file.toString()).collectAsList().stream())
+                        .map(row -> row.getLong(0))
+                        .toList());
+        session.sql("CALL release('large')");
+        assertEquals(
+                ErrorCode.FILE_NOT_FOUND,
+                failure("CALL fetch('large', 0)", Map.of()).code());
+    }
+
+    @Test
+    void cancelStopsARunningQuery() {
+        var endless = CompletableFuture.supplyAsync(
+                () -> failure("CALL run('SELECT sum(hash(id)) FROM range(1000000000000)', id => 'endless')", Map.of()));
+        while (!row("CALL status(:id, 50)", "id", "endless").getString(0).equals("running")) {
+            assertFalse(endless.isDone());
+        }
+        assertTrue(row("CALL cancel(:id)", "id", "endless").getBoolean(0));
+        assertEquals(ErrorCode.CANCELLED, endless.join().code());
+    }
+
+    @Test
+    void anUploadedFileCanBeLoaded() throws IOException {
+        row("CALL upload('x/a.csv', 0, :bytes)", "bytes", "a\n1".getBytes());
+        String url = row("CALL upload('x/a.csv', 3, :bytes)", "bytes", "2\n".getBytes())
+                .getString(0);
+        assertEquals("a\n12\n", Files.readString(Path.of(URI.create(url))));
+        assertEquals(2, failure("CALL upload('../a', 0, X'00')", Map.of()).exitCode());
+    }
+
+    private static Row row(String sql, String name, Object value) {
+        return Sessions.call(session, sql, Map.of(name, value)).get(0);
+    }
+
+    private static JsonNode json(Row row) {
+        return Json.read(row.getString(0), JsonNode.class);
+    }
+
+    private static Failure failure(String sql, Map<String, ?> arguments) {
+        return Failure.of(assertThrows(Exception.class, () -> Sessions.call(session, sql, arguments)));
+    }
+}
