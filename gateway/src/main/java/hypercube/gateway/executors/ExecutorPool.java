@@ -1,0 +1,167 @@
+package hypercube.gateway.executors;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import hypercube.gateway.Setting;
+import hypercube.gateway.query.Desk;
+import hypercube.gateway.query.Workers;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.spark.SparkConf;
+import org.apache.spark.SparkContext;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves executors between gateways on demand.
+ *
+ * <p>An executor takes seconds to start, and holds compiled code and shared columns, so it moves only when another
+ * gateway has queries, and never from under a query: that would cost the query its slack.
+ */
+public final class ExecutorPool implements Workers {
+    private static final Duration TICK = Duration.ofMillis(200);
+
+    /** A gap between queries that is no reason to give executors away; longer where two gateways have been sharing. */
+    private static final Duration GAP = Duration.ofSeconds(1), SHARED_GAP = Duration.ofSeconds(10);
+
+    /** A query waits for more executors until none has come for the first of these, and at most for the second. */
+    private static final Duration ARRIVALS = Duration.ofSeconds(3), GATHERING = Duration.ofSeconds(15);
+
+    /** To free executors, admission stops for this long; if a long query outlasts that, it goes on for as long. */
+    private static final Duration DRAIN = Duration.ofSeconds(15);
+
+    /** Executors that nobody has held for this long are on machines that are down. */
+    private static final Duration MISSING = Duration.ofSeconds(20);
+
+    private static final Duration REMINDER = Duration.ofSeconds(3);
+
+    private final String name;
+    private final Duration linger;
+    private final Peers peers;
+    private final Moment lastQuery = new Moment();
+    private final Moment lastShared = Moment.longAgo();
+    private final Moment lastIdle = new Moment();
+    private final Moment lastArrival = Moment.longAgo();
+    private final Moment lastWhole = new Moment();
+    private final Moment lastWithinShare = new Moment();
+    private final Moment lastAsked = new Moment();
+
+    private volatile Master master;
+    private volatile Demand mine;
+    private volatile int machines;
+    private volatile int coresEach = 1;
+    private volatile boolean settled;
+    private int limit = Claim.UNLIMITED;
+
+    public ExecutorPool(SparkConf conf) {
+        name = Setting.NAME.text(conf);
+        linger = Setting.LINGER.duration(conf);
+        machines = Setting.MACHINES.count(conf);
+        peers = new Peers(
+                name,
+                Setting.PEERS
+                        .find(conf)
+                        .map(all -> List.of(all.split("\\s*,\\s*")))
+                        .orElse(List.of()));
+        mine = new Demand(name, false, 0, 0);
+    }
+
+    public Demand demand() {
+        return mine;
+    }
+
+    public void start(SparkContext spark, Desk desk) {
+        master = new Master(spark);
+        Runnable tick = () -> {
+            try {
+                adjust(desk, spark);
+            } catch (Exception e) {
+                LoggerFactory.getLogger(ExecutorPool.class).warn("The master does not answer: {}", e.toString());
+            }
+        };
+        Executors.newSingleThreadScheduledExecutor(new ThreadFactoryBuilder()
+                        .setDaemon(true)
+                        .setNameFormat("executor-pool")
+                        .build())
+                .scheduleWithFixedDelay(tick, 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public int held() {
+        return master == null ? 0 : master.executors().size();
+    }
+
+    @Override
+    public boolean settled() {
+        return settled;
+    }
+
+    @Override
+    public int machines() {
+        return machines;
+    }
+
+    @Override
+    public int cores() {
+        return machines * coresEach;
+    }
+
+    private void adjust(Desk desk, SparkContext spark) {
+        peers.ask();
+        List<Demand> others = peers.answering();
+        boolean rivals = others.stream().anyMatch(Demand::busy);
+        if (!desk.queries().live().isEmpty()
+                || spark.dagScheduler().activeJobs().nonEmpty()) {
+            lastQuery.markIf(true);
+            lastShared.markIf(rivals && mine.held() > 0 && lastIdle.olderThan(GAP));
+        }
+        observe(!lastQuery.olderThan(GAP) || !lastShared.olderThan(SHARED_GAP), others);
+
+        Claim claim = mine.busy()
+                ? Claim.of(mine, others, machines)
+                : rivals || lastQuery.olderThan(linger) ? new Claim(0, 0) : new Claim(machines, limit);
+        boolean shrinking = mine.held() > claim.share();
+        settled = mine.held() >= Math.max(1, Math.min(claim.share(), machines)) && (mine.busy() || claim.share() > 0)
+                || mine.busy()
+                        && lastArrival.olderThan(ARRIVALS)
+                        && (lastArrival.after(lastIdle) || lastIdle.olderThan(GATHERING));
+        if (claim.limit() != limit || lastAsked.olderThan(REMINDER)) {
+            // A master that has just taken over has forgotten the limit.
+            lastAsked.markIf(true);
+            limit = master.limit(claim.limit()) ? claim.limit() : limit;
+        }
+        shrinkTo(shrinking ? claim.share() : mine.held(), desk);
+    }
+
+    private void observe(boolean busy, List<Demand> others) {
+        int held = held();
+        lastArrival.markIf(held > mine.held());
+        lastIdle.markIf(!busy);
+        mine = new Demand(name, busy, held, held == 0 ? mine.coresEach() : master.cores() / held);
+
+        List<Demand> all = Stream.concat(Stream.of(mine), others.stream()).toList();
+        coresEach = Math.max(1, all.stream().mapToInt(Demand::coresEach).max().orElseThrow());
+        int seen = all.stream().mapToInt(Demand::held).sum();
+        boolean starting = all.stream().anyMatch(one -> one.busy() && one.held() == 0);
+        lastWhole.markIf(seen >= machines || seen == 0 || starting);
+        if (seen > machines || lastWhole.olderThan(MISSING)) {
+            machines = seen;
+        }
+    }
+
+    /** Lets the newest executors go, once no query runs. */
+    private void shrinkTo(int share, Desk desk) {
+        lastWithinShare.markIf(mine.held() <= share);
+        boolean draining = mine.held() > share && lastWithinShare.age().dividedBy(DRAIN) % 2 == 0;
+        if (!draining) {
+            desk.admission().resume();
+        } else if (desk.admission().pause()) {
+            master.release(master.executors().stream()
+                    .sorted(Comparator.comparing(Integer::valueOf))
+                    .skip(share)
+                    .toList());
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package hypercube.gateway.server;
+
+import hypercube.gateway.Setting;
+import hypercube.gateway.query.Desk;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.apache.spark.SparkConf;
+import org.apache.spark.SparkContext;
+import org.apache.spark.sql.connect.service.SparkConnectService;
+import org.apache.spark.sql.connect.service.SparkConnectService$;
+import org.sparkproject.connect.grpc.Server;
+import org.sparkproject.connect.grpc.netty.NettyServerBuilder;
+
+/** Spark's Connect service behind our own listener, since Spark's has neither TLS nor more than one token. */
+final class ConnectServer {
+    private static final int MAX_REQUEST_BYTES = 128 << 20;
+    private static final int PING_SECONDS = 30;
+
+    private ConnectServer() {}
+
+    static Server start(SparkContext spark, Desk desk) throws IOException {
+        // Starting the service also opens its own listener: on loopback, under a token that nobody has.
+        SparkConnectService.start(spark);
+        SparkConnectService$.MODULE$.server().shutdownNow();
+
+        SparkConf conf = desk.conf();
+        var server = NettyServerBuilder.forAddress(
+                        new InetSocketAddress(Setting.HOST.text(conf), Setting.PORT.count(conf)))
+                .maxInboundMessageSize(MAX_REQUEST_BYTES)
+                .permitKeepAliveTime(1, TimeUnit.SECONDS)
+                .permitKeepAliveWithoutCalls(true)
+                .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
+                .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
+                .addService(new SparkConnectService(false))
+                .intercept(new Door(desk));
+        if (desk.users().isPresent()) {
+            server.useTransportSecurity(
+                    new File(Setting.TLS_CERTIFICATE.text(conf)), new File(Setting.TLS_KEY.text(conf)));
+        }
+        return server.build().start();
+    }
+}

@@ -1,0 +1,118 @@
+package hypercube.gateway.server;
+
+import hypercube.gateway.Setting;
+import hypercube.gateway.access.RequestGuard;
+import hypercube.gateway.access.User;
+import hypercube.gateway.query.Desk;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.spark.connect.proto.FetchErrorDetailsRequest;
+import org.apache.spark.connect.proto.ReleaseSessionRequest;
+import org.apache.spark.connect.proto.UserContext;
+import org.apache.spark.sql.connect.service.SessionKey;
+import org.apache.spark.sql.connect.service.SparkConnectService$;
+import org.apache.spark.sql.connect.service.SparkConnectSessionManager;
+import org.sparkproject.connect.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.sparkproject.connect.grpc.Grpc;
+import org.sparkproject.connect.grpc.Metadata;
+import org.sparkproject.connect.grpc.ServerCall;
+import org.sparkproject.connect.grpc.ServerCallHandler;
+import org.sparkproject.connect.grpc.ServerInterceptor;
+import org.sparkproject.connect.grpc.Status;
+import org.sparkproject.connect.protobuf.Message;
+import scala.Option;
+
+/**
+ * Every request passes here before Spark sees it.
+ *
+ * <p>Spark keeps sessions, results and interrupts apart by a user's name that the client is free to choose. The door
+ * puts the token's owner in its place, so that one user cannot reach another's, even knowing its id.
+ */
+record Door(Desk desk) implements ServerInterceptor {
+    private static final Metadata.Key<String> AUTHORIZATION =
+            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
+
+    @Override
+    public <Q, A> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+        Optional<User> user;
+        try {
+            String token = Objects.requireNonNullElse(headers.get(AUTHORIZATION), "");
+            user = desk.users().map(users -> users.authenticate(token.replaceFirst("^Bearer ", "")));
+        } catch (CodedException refusal) {
+            refuse(call, String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)), refusal);
+            return new ServerCall.Listener<>() {};
+        }
+        return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+            private boolean refused;
+
+            @Override
+            @SuppressWarnings("unchecked")
+            public void onMessage(Q request) {
+                try {
+                    if (!refused) {
+                        super.onMessage((Q) letIn((Message) request, user));
+                    }
+                } catch (CodedException refusal) {
+                    refused = true;
+                    refuse(call, user.orElseThrow().name(), refusal);
+                }
+            }
+
+            @Override
+            public void onHalfClose() {
+                if (!refused) {
+                    PlainQueries.during(super::onHalfClose);
+                }
+            }
+        };
+    }
+
+    private Message letIn(Message request, Optional<User> user) {
+        var contextField = request.getDescriptorForType().findFieldByName("user_context");
+        String name = user.map(User::name).orElse(((UserContext) request.getField(contextField)).getUserId());
+        Message own = request.toBuilder()
+                .setField(contextField, UserContext.newBuilder().setUserId(name).build())
+                .build();
+        Optional<User> analyst = user.filter(known -> !known.mayDoAnything());
+        analyst.ifPresent(known -> new RequestGuard(known, desk.places()).check(own));
+        String sessionId =
+                (String) request.getField(request.getDescriptorForType().findFieldByName("session_id"));
+        if (!(request instanceof ReleaseSessionRequest || request instanceof FetchErrorDetailsRequest)) {
+            openSession(new SessionKey(name, sessionId), analyst);
+        }
+        return own;
+    }
+
+    private void openSession(SessionKey key, Optional<User> analyst) {
+        SparkConnectSessionManager sessions = SparkConnectService$.MODULE$.sessionManager();
+        if (analyst.isPresent() && sessions.getIsolatedSessionIfPresent(key).isEmpty()) {
+            int open =
+                    sessions.listActiveSessions().count(other -> other.userId().equals(key.userId()));
+            if (open >= Setting.ANALYST_SESSIONS.count(desk.conf())) {
+                throw new CodedException(
+                        ErrorCode.LIMIT_REACHED, "%s already has %d sessions. Stop one.".formatted(key.userId(), open));
+            }
+        }
+        try {
+            var session =
+                    sessions.getOrCreateIsolatedSession(key, Option.empty()).session();
+            session.sessionState().conf().setConfString(Desk.CALLER, key.userId());
+        } catch (Exception closedOrMalformed) {
+            // Spark is about to find the same, and says so in the words that its clients act on.
+        }
+    }
+
+    private void refuse(ServerCall<?, ?> call, String who, CodedException why) {
+        desk.audit().refused(who, call.getMethodDescriptor().getBareMethodName(), why);
+        // Never UNAVAILABLE, which the stock clients retry for ten minutes.
+        Status status = switch (why.code()) {
+            case BAD_CREDENTIALS -> Status.UNAUTHENTICATED;
+            case FORBIDDEN -> Status.PERMISSION_DENIED;
+            default -> Status.RESOURCE_EXHAUSTED;
+        };
+        call.close(status.withDescription(why.getMessage()), new Metadata());
+    }
+}

@@ -1,0 +1,69 @@
+package hypercube.gateway.server;
+
+import hypercube.gateway.access.Users;
+import hypercube.gateway.executors.ExecutorPool;
+import hypercube.gateway.query.Desk;
+import hypercube.gateway.query.Workers;
+import hypercube.gateway.sql.DriverSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.Properties;
+import org.apache.spark.SparkConf;
+import org.apache.spark.SparkContext;
+import org.apache.spark.sql.classic.SparkSession;
+import scala.runtime.BoxedUnit;
+
+/** A gateway's process: a Spark driver with our extensions, which serves Spark Connect until the driver stops. */
+public final class Gateway {
+    private Gateway() {}
+
+    /** @param args one file of Spark's settings and ours, as Java properties */
+    public static void main(String[] args) {
+        try {
+            SparkContext spark = start(read(Path.of(args[0])));
+            while (!spark.isStopped()) {
+                Thread.sleep(500);
+            }
+        } catch (Throwable thrown) {
+            thrown.printStackTrace();
+        }
+        // A driver cannot be started twice, and its shutdown hooks may wait for a cluster that it has lost.
+        Runtime.getRuntime().halt(1);
+    }
+
+    private static SparkContext start(SparkConf conf) throws Exception {
+        Optional<String> adminToken = Security.apply(conf);
+        DriverSettings.addTo(ServerSettings.addTo(conf));
+        var pool = new ExecutorPool(conf);
+
+        SparkContext spark = SparkSession.builder()
+                .config(conf.setIfMissing("spark.app.name", "hypercube"))
+                .withExtensions(extensions -> {
+                    extensions.injectPlanNormalizationRule(session -> new PlainQueries((SparkSession) session));
+                    return BoxedUnit.UNIT;
+                })
+                .getOrCreate()
+                .sparkContext();
+        Desk desk = Desk.open(
+                spark,
+                spark.isLocal() ? new Workers.Local(spark.defaultParallelism()) : pool,
+                adminToken.map(token -> new Users(Desk.folder(conf, "users"), token)));
+        if (!spark.isLocal()) {
+            pool.start(spark, desk);
+        }
+        ConnectServer.start(spark, desk);
+        StatusServer.start(desk, pool::demand);
+        return spark;
+    }
+
+    private static SparkConf read(Path file) throws Exception {
+        var properties = new Properties();
+        try (var in = Files.newBufferedReader(file)) {
+            properties.load(in);
+        }
+        var conf = new SparkConf();
+        properties.forEach((key, value) -> conf.set((String) key, (String) value));
+        return conf;
+    }
+}

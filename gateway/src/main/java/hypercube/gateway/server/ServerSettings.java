@@ -1,0 +1,43 @@
+package hypercube.gateway.server;
+
+import java.util.Map;
+import java.util.UUID;
+import org.apache.spark.SparkConf;
+
+/** Where a gateway departs from Spark's defaults, unless its file says otherwise. */
+final class ServerSettings {
+    /** A silent executor is given up after 12 s, which a full collection on one busy core still stays within. */
+    private static final Map<String, String> TIME_OUTS = Map.of(
+            "spark.executor.heartbeatInterval", "1s",
+            "spark.storage.blockManagerHeartbeatTimeoutMs", "12s",
+            "spark.network.timeoutInterval", "1s",
+            "spark.network.timeout", "30s",
+            "spark.shuffle.io.connectionTimeout", "12s",
+            "spark.shuffle.io.connectionCreationTimeout", "4s",
+            "spark.shuffle.io.maxRetries", "1",
+            "spark.shuffle.io.retryWait", "1s",
+            "spark.task.maxFailures", "8",
+            "spark.stage.maxConsecutiveAttempts", "8");
+
+    private static final Map<String, String> CONNECT = Map.of(
+            // A client that has gone takes its query with it.
+            "spark.connect.execute.manager.detachedTimeout", "20s",
+            "spark.connect.execute.manager.maintenanceInterval", "5s",
+            // Every request is planned afresh, and arrives where the door can read it.
+            "spark.connect.session.planCache.enabled", "false",
+            "spark.connect.session.planCompression.threshold", "-1",
+            "spark.sql.session.localRelationCacheThreshold", String.valueOf(64 << 20),
+            "spark.sql.connect.serverStacktrace.enabled", "false",
+            "spark.connect.session.inactiveOperations.cacheExpiration", "2min");
+
+    private ServerSettings() {}
+
+    static SparkConf addTo(SparkConf conf) {
+        TIME_OUTS.forEach(conf::setIfMissing);
+        CONNECT.forEach(conf::setIfMissing);
+        return conf.setIfMissing("spark.log.level", "WARN")
+                .set("spark.connect.grpc.binding.address", "127.0.0.1")
+                .set("spark.connect.grpc.binding.port", "0")
+                .set("spark.connect.authenticate.token", UUID.randomUUID().toString());
+    }
+}

@@ -1,0 +1,56 @@
+package hypercube.gateway.server;
+
+import com.sun.net.httpserver.HttpServer;
+import hypercube.gateway.Json;
+import hypercube.gateway.Setting;
+import hypercube.gateway.executors.Demand;
+import hypercube.gateway.query.Desk;
+import hypercube.gateway.query.Query;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.apache.spark.SparkConf;
+
+/** Counts for supervisors, Prometheus and the other gateways. It shows no name, query or data, and changes nothing. */
+final class StatusServer {
+    private StatusServer() {}
+
+    static void start(Desk desk, Supplier<Demand> demand) throws IOException {
+        SparkConf conf = desk.conf();
+        var http = HttpServer.create(new InetSocketAddress(Setting.HOST.text(conf), Setting.HTTP_PORT.count(conf)), 0);
+        serve(http, "/ready", () -> "ready\n");
+        serve(http, "/metrics", () -> metrics(desk));
+        serve(http, "/demand", () -> Json.write(demand.get()));
+        http.setExecutor(Executors.newCachedThreadPool());
+        http.start();
+    }
+
+    private static void serve(HttpServer http, String path, Supplier<String> page) {
+        http.createContext(path, exchange -> {
+            try (exchange) {
+                byte[] body = page.get().getBytes(StandardCharsets.UTF_8);
+                exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4");
+                exchange.sendResponseHeaders(200, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+    }
+
+    private static String metrics(Desk desk) {
+        return desk.totals().prometheus()
+                + gauge("queries_running", desk.queries().count(Query.State.RUNNING))
+                + gauge("queries_queued", desk.queries().count(Query.State.QUEUED))
+                + gauge("executors", desk.workers().held())
+                + gauge("machines", desk.workers().machines())
+                + gauge(
+                        "heap_bytes",
+                        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+    }
+
+    private static String gauge(String name, long value) {
+        return "# TYPE hypercube_%1$s gauge\nhypercube_%1$s %2$s\n".formatted(name, value);
+    }
+}
