@@ -12,7 +12,7 @@
   <!--
     HDFS's servers and Spark cannot share a class path. So these libraries are "provided": they go to a folder of their
     own, and never reach the modules that depend on this one. The supervisor runs beside Spark, and uses only what Spark
-    brings too: the HDFS client, ZooKeeper and Jackson.
+    brings too: the HDFS client, ZooKeeper, Jackson and servlets.
   -->
   <dependencies>
     <dependency>
@@ -59,6 +59,12 @@
           <artifactId>netty-tcnative-boringssl-static</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>jakarta.servlet</groupId>
+      <artifactId>jakarta.servlet-api</artifactId>
+      <version>5.0.0</version>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>com.code-intelligence</groupId>

@@ -34,6 +34,8 @@ public final class Keys {
                 writePrivately(file, random() + "\n");
             }
         }
+        Files.deleteIfExists(secrets.webPassword());
+        writePrivately(secrets.webPassword(), secrets.password("web") + "\n");
         if (!Files.exists(secrets.certificate())) {
             certify(layout, secrets);
         }

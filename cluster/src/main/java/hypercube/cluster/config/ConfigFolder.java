@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 
 /** The files that one daemon reads. They are written afresh before each start, so a wiped or old disk cannot matter. */
@@ -18,6 +19,15 @@ public record ConfigFolder(Site site, Role role) {
     /** The daemon's main file of settings, for one that is told its name. */
     public Path properties() {
         return path().resolve(role + ".properties");
+    }
+
+    /** Empty unless the daemon must log in to ZooKeeper. */
+    Optional<Path> logins() {
+        return site.layout()
+                .secrets()
+                .filter(any ->
+                        List.of(Role.ZOOKEEPER, Role.FAILOVER, Role.MASTER).contains(role))
+                .map(any -> path().resolve("logins.conf"));
     }
 
     public void write() throws IOException {
@@ -36,6 +46,11 @@ public record ConfigFolder(Site site, Role role) {
                     Files.createDirectories(path().resolve("webapps").resolve(pages));
                 }
             }
+        }
+        if (logins().isPresent()) {
+            Files.writeString(
+                    logins().get(),
+                    ZooKeeperSettings.logins(site.layout().secrets().orElseThrow()));
         }
         HdfsSettings.of(site).writeXml(path().resolve("core-site.xml"));
         Files.createSymbolicLink(path().resolve("hdfs-site.xml"), Path.of("core-site.xml"));

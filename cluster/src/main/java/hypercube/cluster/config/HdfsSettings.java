@@ -33,7 +33,7 @@ public final class HdfsSettings {
         hdfs.keepWhatIsAcknowledged();
         hdfs.noticeSilence();
         hdfs.mendQuickly();
-        hdfs.admitOnlyTheCluster();
+        hdfs.knowNoUsers();
         return hdfs.settings.setAll(site.layout().hadoopSettings());
     }
 
@@ -155,8 +155,8 @@ public final class HdfsSettings {
                 .millis("dfs.namenode.full.block.report.lease.length.ms", patience.multipliedBy(3));
     }
 
-    /** Without Kerberos a user's name proves nothing, so access goes by machine. See docs/security.md. */
-    private void admitOnlyTheCluster() {
+    /** Without Kerberos a user's name proves nothing. A firewall must keep strangers out; see docs/operating.md. */
+    private void knowNoUsers() {
         settings.set("dfs.permissions.enabled", false)
                 .set("hadoop.security.group.mapping", "org.apache.hadoop.security.NullGroupsMapping");
     }

@@ -74,6 +74,10 @@ public record Launch(Site site, Role role) {
             options.add("-D" + OwnAddressSockets.ADDRESS_PROPERTY + "="
                     + site.machine().address());
         }
+        new ConfigFolder(site, role)
+                .logins()
+                .ifPresent(file -> options.addAll(
+                        List.of("-Djava.security.auth.login.config=" + file, "-Dzookeeper.fips-mode=false")));
         options.addAll(
                 switch (role) {
                     // Tiles and indexes are large arrays that are probed at random: throughput and few TLB misses.

@@ -8,6 +8,8 @@ import hypercube.cluster.layout.Role;
 public final class SparkSettings {
     static final String EXECUTOR_OPTIONS = "executor.options";
 
+    private static final String PASSWORD_FILTER = PasswordFilter.class.getName();
+
     private SparkSettings() {}
 
     public static String masterUrl(Site site) {
@@ -21,7 +23,7 @@ public final class SparkSettings {
 
     static Settings daemons(Site site) {
         var layout = site.layout();
-        return common(site)
+        var settings = common(site)
                 .set("spark.deploy.recoveryMode", "ZOOKEEPER")
                 .set("spark.deploy.zookeeper.url", layout.endpoints(Role.ZOOKEEPER, Port.ZOOKEEPER))
                 .time("spark.deploy.recoveryTimeout", layout.patience().dividedBy(2))
@@ -32,8 +34,11 @@ public final class SparkSettings {
                 .set("spark.master.rest.enabled", false)
                 .set("spark.worker.timeout", layout.patience().toSeconds())
                 .set("spark.worker.cleanup.enabled", true)
-                .set("spark.worker.ui.retainedExecutors", 10)
-                .setAll(layout.sparkSettings());
+                .set("spark.worker.ui.retainedExecutors", 10);
+        layout.secrets()
+                .ifPresent(secrets -> settings.set("spark.ui.filters", PASSWORD_FILTER)
+                        .set("spark." + PASSWORD_FILTER + ".param.password", secrets.webAuthorization()));
+        return settings.setAll(layout.sparkSettings());
     }
 
     static Settings gateway(Site site) {

@@ -2,6 +2,7 @@ package hypercube.cluster.config;
 
 import hypercube.cluster.layout.Port;
 import hypercube.cluster.layout.Role;
+import hypercube.cluster.layout.Secrets;
 
 /** ZooKeeper, which holds only who leads and which workers a master knows: nothing that cannot be made again. */
 public final class ZooKeeperSettings {
@@ -12,6 +13,17 @@ public final class ZooKeeperSettings {
     /** The number by which the ensemble knows this machine. */
     public static int id(Site site) {
         return site.layout().with(Role.ZOOKEEPER).indexOf(site.machine()) + 1;
+    }
+
+    /** The logins, in JAAS's syntax, by which members know each other and their clients. */
+    static String logins(Secrets secrets) {
+        return """
+                Server { %1$s user_hypercube="%2$s"; };
+                Client { %1$s username="hypercube" password="%2$s"; };
+                QuorumServer { %1$s user_hypercube="%2$s"; };
+                QuorumLearner { %1$s username="hypercube" password="%2$s"; };
+                """.formatted(
+                        "org.apache.zookeeper.server.auth.DigestLoginModule required", secrets.password("zookeeper"));
     }
 
     static Settings of(Site site) {
@@ -32,6 +44,14 @@ public final class ZooKeeperSettings {
                 .set("autopurge.purgeInterval", 1)
                 .set("admin.enableServer", false)
                 .set("4lw.commands.whitelist", "srvr");
+        if (layout.secrets().isPresent()) {
+            // A master revives whatever Java objects it finds here, so writing to ZooKeeper is as good as running code.
+            settings.set("authProvider.sasl", "org.apache.zookeeper.server.auth.SASLAuthenticationProvider")
+                    .set("sessionRequireClientSASLAuth", true)
+                    .set("quorum.auth.enableSasl", true)
+                    .set("quorum.auth.learnerRequireSasl", true)
+                    .set("quorum.auth.serverRequireSasl", true);
+        }
         int id = 1;
         for (var member : layout.with(Role.ZOOKEEPER)) {
             settings.set(

@@ -11,7 +11,18 @@ import java.util.Map;
 record Beans(Site site, Port port) {
     /** @throws IOException also if the daemon has not got far enough to have the bean */
     JsonNode read(String service, String name) throws IOException {
-        var url = "%s/jmx?qry=Hadoop:service=%s,name=%s".formatted(site.endpoint(port), service, name);
+        return ask("qry=Hadoop:service=%s,name=%s".formatted(service, name));
+    }
+
+    /** One attribute, from a bean whose others are costly. */
+    String read(String service, String name, String attribute) throws IOException {
+        return ask("get=Hadoop:service=%s,name=%s::%s".formatted(service, name, attribute))
+                .path(attribute)
+                .asText();
+    }
+
+    private JsonNode ask(String query) throws IOException {
+        var url = site.endpoint(port) + "/jmx?" + query;
         var bean = new Http(site.layout().patience(), Map.of()).json(url).at("/beans/0");
         if (bean.isMissingNode()) {
             throw new IOException("it is still starting");

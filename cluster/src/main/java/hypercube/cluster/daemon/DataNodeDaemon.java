@@ -40,9 +40,9 @@ public final class DataNodeDaemon implements Daemon {
 
     @Override
     public Health examine() throws IOException {
-        var info = new Beans(site, Port.DATANODE_WEB).read("DataNode", "DataNodeInfo");
+        var namenodes = new Beans(site, Port.DATANODE_WEB).read("DataNode", "DataNodeInfo", "BPServiceActorInfo");
         boolean heard = false;
-        for (var namenode : Http.JSON.readTree(info.path("BPServiceActorInfo").asText())) {
+        for (var namenode : Http.JSON.readTree(namenodes)) {
             heard |= namenode.path("ActorState").asText().equals("RUNNING")
                     && namenode.path("NamenodeHaState").asText().equals("active");
         }

@@ -1,6 +1,5 @@
 package hypercube.cluster.daemon;
 
-import hypercube.cluster.config.HdfsSettings;
 import hypercube.cluster.config.Launch;
 import hypercube.cluster.config.Site;
 import hypercube.cluster.layout.Port;
@@ -10,33 +9,19 @@ import hypercube.cluster.report.Http;
 import hypercube.cluster.report.Peers;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.util.List;
 import java.util.Map;
-import org.apache.zookeeper.CreateMode;
-import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.ZooDefs;
-import org.apache.zookeeper.ZooKeeper;
 
 /** The NameNode's failover controller. It will not start without its place in ZooKeeper, so we make that if need be. */
 public record FailoverDaemon(Site site, Peers peers) implements Daemon {
-    private static final String ELECTIONS = "/hadoop-ha";
+    private static final String MAIN = "org.apache.hadoop.hdfs.tools.DFSZKFailoverController";
 
     @Override
     public ProcessBuilder prepare() throws NotYet, IOException, InterruptedException {
         NotYet.unless(peers.haveLeader(Role.ZOOKEEPER), "ZooKeeper has no leader");
-        var layout = site.layout();
-        int timeoutMillis = (int) layout.patience().dividedBy(2).toMillis();
-        try (var zooKeeper =
-                new ZooKeeper(layout.endpoints(Role.ZOOKEEPER, Port.ZOOKEEPER), timeoutMillis, any -> {})) {
-            for (var path : List.of(ELECTIONS, ELECTIONS + "/" + HdfsSettings.SERVICE)) {
-                if (zooKeeper.exists(path, false) == null) {
-                    zooKeeper.create(path, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
-                }
-            }
-        } catch (KeeperException refused) {
-            throw new NotYet(refused.getMessage());
-        }
-        return new Launch(site, Role.FAILOVER).of("org.apache.hadoop.hdfs.tools.DFSZKFailoverController");
+        var launch = new Launch(site, Role.FAILOVER);
+        // Without -force this fails, harmlessly, if the place exists.
+        Errand.run(launch, site.layout().patience().multipliedBy(6), MAIN, "-formatZK", "-nonInteractive");
+        return launch.of(MAIN);
     }
 
     /** It has no web server, but answers a web request on its own port with "not found". */

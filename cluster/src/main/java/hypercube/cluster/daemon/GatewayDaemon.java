@@ -26,10 +26,9 @@ public final class GatewayDaemon implements Daemon {
         this.peers = peers;
     }
 
-    static boolean ready(Layout layout, Machine gateway) throws IOException {
+    static void requireReady(Layout layout, Machine gateway) throws IOException {
         new Http(layout.patience().dividedBy(2), Map.of())
                 .send("GET", layout.endpoint(gateway, Port.GATEWAY_WEB) + "/ready");
-        return true;
     }
 
     @Override
@@ -50,7 +49,8 @@ public final class GatewayDaemon implements Daemon {
     @Override
     public Health examine() throws IOException {
         try {
-            answered = ready(site.layout(), site.machine());
+            requireReady(site.layout(), site.machine());
+            answered = true;
         } catch (IOException silent) {
             long allowedNanos = site.layout().patience().multipliedBy(12).toNanos();
             if (answered || System.nanoTime() - startedNanos > allowedNanos) {

@@ -61,7 +61,7 @@ public final class JournalDaemon implements Daemon {
     /** A journal that has missed one change gets no more until the next segment, so a lagging one asks for that. */
     @Override
     public Health examine() throws IOException {
-        new Beans(site, Port.JOURNAL_WEB).read("JournalNode", "JournalNodeInfo");
+        new Beans(site, Port.JOURNAL_WEB).read("JournalNode", "JournalNodeInfo", "Version");
         var own = replica();
         if (own.isEmpty()) {
             if (!founding) {

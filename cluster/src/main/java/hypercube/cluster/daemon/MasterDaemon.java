@@ -36,7 +36,12 @@ public final class MasterDaemon implements Daemon {
     public MasterDaemon(Site site, Peers peers) {
         this.site = site;
         this.peers = peers;
-        this.http = new Http(site.layout().patience().dividedBy(2), Map.of());
+        this.http = new Http(
+                site.layout().patience().dividedBy(2),
+                site.layout()
+                        .secrets()
+                        .map(secrets -> Map.of("Authorization", secrets.webAuthorization()))
+                        .orElse(Map.of()));
     }
 
     /** Empty unless this master leads. */
@@ -120,7 +125,8 @@ public final class MasterDaemon implements Daemon {
     /** A gateway may outlive its supervisor. */
     private boolean serves(Machine gateway) {
         try {
-            return GatewayDaemon.ready(site.layout(), gateway);
+            GatewayDaemon.requireReady(site.layout(), gateway);
+            return true;
         } catch (IOException silent) {
             return false;
         }

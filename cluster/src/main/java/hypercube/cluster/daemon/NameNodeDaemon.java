@@ -1,6 +1,5 @@
 package hypercube.cluster.daemon;
 
-import hypercube.cluster.config.ConfigFolder;
 import hypercube.cluster.config.Launch;
 import hypercube.cluster.config.Site;
 import hypercube.cluster.layout.Port;
@@ -11,8 +10,8 @@ import hypercube.cluster.report.Replica;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.FileUtils;
 
 /**
@@ -21,7 +20,7 @@ import org.apache.commons.io.FileUtils;
  */
 public final class NameNodeDaemon implements Daemon {
     private static final String MAIN = "org.apache.hadoop.hdfs.server.namenode.NameNode";
-    private static final int LONGEST_COPY_MINUTES = 10;
+    private static final Duration LONGEST_COPY = Duration.ofMinutes(10);
 
     private final Site site;
     private final Peers peers;
@@ -65,16 +64,9 @@ public final class NameNodeDaemon implements Daemon {
     private boolean makeImage(String how) throws IOException, InterruptedException {
         var fresh = folder.resolveSibling("namenode.new");
         FileUtils.deleteDirectory(fresh.toFile());
-        new ConfigFolder(site, Role.NAMENODE).write();
-        var process = new Launch(site, Role.NAMENODE)
-                .of(MAIN, "-Ddfs.namenode.name.dir=" + fresh.toUri(), how, "-nonInteractive")
-                .start();
-        try {
-            if (!process.waitFor(LONGEST_COPY_MINUTES, TimeUnit.MINUTES) || process.exitValue() != 0) {
-                return false;
-            }
-        } finally {
-            process.destroyForcibly();
+        var into = "-Ddfs.namenode.name.dir=" + fresh.toUri();
+        if (Errand.run(new Launch(site, Role.NAMENODE), LONGEST_COPY, MAIN, into, how, "-nonInteractive") != 0) {
+            return false;
         }
         FileUtils.deleteDirectory(folder.toFile());
         Files.move(fresh, folder);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.Base64;
 import java.util.HexFormat;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -28,6 +29,16 @@ public record Secrets(Path folder) {
 
     public Path operatorToken() {
         return folder.resolve("operator.token");
+    }
+
+    /** Where the operator finds the password of the user "operator" on the masters' and workers' web pages. */
+    public Path webPassword() {
+        return folder.resolve("web.password");
+    }
+
+    /** That user and password, as the value of an Authorization header. */
+    public String webAuthorization() {
+        return "Basic " + Base64.getEncoder().encodeToString(("operator:" + password("web")).getBytes(UTF_8));
     }
 
     /** A password for one purpose, from which neither the secret nor another purpose's password can be worked out. */

@@ -50,6 +50,15 @@ final class NodeServer {
                 Long.toString(site.layout().patience().toSeconds()));
         var address =
                 new InetSocketAddress(site.machine().address(), site.layout().port(Port.NODE));
+        var other = new InetSocketAddress(site.others(Role.JOURNAL).get(0).address(), 0);
+        if (!address.isUnresolved()
+                && address.getAddress().isLoopbackAddress()
+                && !other.isUnresolved()
+                && !other.getAddress().isLoopbackAddress()) {
+            throw Mistake.of(
+                    "here %s means %s, which other machines cannot reach. Mend /etc/hosts, or list 'addresses' in the cluster file",
+                    site.machine().address(), address.getAddress().getHostAddress());
+        }
         try {
             return new NodeServer(site, daemons, HttpServer.create(address, BACKLOG));
         } catch (IOException refused) {
