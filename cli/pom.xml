@@ -12,17 +12,12 @@
   <dependencies>
     <dependency>
       <groupId>hypercube</groupId>
-      <artifactId>hypercube-spark</artifactId>
+      <artifactId>hypercube-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>hypercube</groupId>
       <artifactId>hypercube-cluster</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>hypercube</groupId>
-      <artifactId>hypercube-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -38,6 +33,16 @@
   </dependencies>
 
   <build>
+    <!-- The demo's night is drawn from the reference queries. -->
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../bench/queries</directory>
+        <targetPath>hypercube/cli</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <!-- ./hypercube runs the jars in target/dist/lib. -->
       <plugin>
