@@ -1,0 +1,41 @@
+package hypercube.cli.client;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import hypercube.gateway.Json;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The folder that {@code --out} names. A plain path is on this machine; a URL is written by the cluster. */
+public sealed interface Destination permits LocalFolder, ClusterFolder {
+    String REPORT = "_report.json";
+
+    static Destination of(String out) {
+        return isUrl(out) ? new ClusterFolder(out.replaceAll("/+$", "")) : new LocalFolder(Path.of(out));
+    }
+
+    static boolean isUrl(String path) {
+        return path.matches("[a-zA-Z][a-zA-Z0-9+.-]*:/.*");
+    }
+
+    Destination resolve(String relativePath);
+
+    /**
+     * Runs the query, and makes the folder appear whole, with the result and its report, or not at all.
+     *
+     * @param review sees the report once the rows are written, and may add to it
+     * @throws hypercube.store.error.CodedException OUTPUT_EXISTS if the folder is there already
+     */
+    ObjectNode publish(Gateway gateway, Query query, Consumer<ObjectNode> review);
+
+    /** The report of the result that has been published here, if one has. */
+    default Optional<ObjectNode> report(Gateways gateways) {
+        return read(gateways, REPORT).map(text -> Json.read(text, ObjectNode.class));
+    }
+
+    /** The text of a small file in the folder, if there is one. */
+    Optional<String> read(Gateways gateways, String file);
+
+    /** Replaces a small file in the folder, atomically and durably. */
+    void write(Gateways gateways, String file, String text);
+}

@@ -1,0 +1,101 @@
+package hypercube.cli.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.joining;
+
+import hypercube.gateway.Failure;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Finds a gateway that answers. All are tried at once, so one that is frozen delays nobody. */
+final class Dialler implements Supplier<Gateway> {
+    enum Preference {
+        /** One that holds executors, since moving them to another costs seconds. */
+        WARM,
+        FIRST_LISTED
+    }
+
+    private static final Duration FIRST_ANSWER = Duration.ofSeconds(20);
+    private static final Duration GRACE_FOR_PREFERRED = Duration.ofSeconds(2);
+    private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    private final List<GatewayUrl> urls;
+    private final Preference preference;
+
+    private record Call(Gateway gateway, CompletableFuture<Gateway.Capacity> answer) {
+        static Call to(GatewayUrl url) {
+            var gateway = Gateway.remote(url);
+            return new Call(
+                    gateway, Background.supply(gateway::capacity).orTimeout(FIRST_ANSWER.toMillis(), MILLISECONDS));
+        }
+
+        boolean answered() {
+            return answer.isDone() && !answer.isCompletedExceptionally();
+        }
+
+        Failure failure() {
+            return answer.handle((capacity, thrown) -> Failure.of(thrown)).join();
+        }
+    }
+
+    Dialler(List<GatewayUrl> urls, Preference preference) {
+        this.urls = urls;
+        this.preference = preference;
+    }
+
+    @Override
+    public Gateway get() {
+        var limit = Instant.now().plus(PATIENCE);
+        while (true) {
+            var calls = urls.stream().map(Call::to).toList();
+            var chosen = choose(calls);
+            calls.stream().filter(call -> call != chosen.orElse(null)).forEach(Dialler::hangUp);
+            if (chosen.isPresent()) {
+                chosen.get().gateway.startHeartbeat();
+                return chosen.get().gateway;
+            }
+            rejectBadCredentials(calls);
+            if (Instant.now().isAfter(limit)) {
+                throw new CodedException(
+                        ErrorCode.GATEWAY_UNAVAILABLE,
+                        "No gateway answers at %s. Check the address and `hypercube cluster status`, and try again."
+                                .formatted(
+                                        urls.stream().map(GatewayUrl::address).collect(joining(", "))));
+            }
+            Background.pause(BETWEEN_ROUNDS);
+        }
+    }
+
+    private Optional<Call> choose(List<Call> calls) {
+        var preferred = new CompletableFuture<Optional<Call>>();
+        var ends = calls.stream()
+                .map(call -> call.answer.thenAccept(capacity -> {
+                    if (preference == Preference.WARM ? capacity.executors() > 0 : call == calls.get(0)) {
+                        preferred.complete(Optional.of(call));
+                    }
+                    preferred.completeOnTimeout(Optional.empty(), GRACE_FOR_PREFERRED.toMillis(), MILLISECONDS);
+                }));
+        CompletableFuture.allOf(ends.toArray(CompletableFuture[]::new))
+                .whenComplete((all, failed) -> preferred.complete(Optional.empty()));
+        return preferred.join().or(() -> calls.stream().filter(Call::answered).findFirst());
+    }
+
+    private static void hangUp(Call call) {
+        call.answer.whenComplete((capacity, failed) -> call.gateway.giveUp("it was not chosen"));
+    }
+
+    private static void rejectBadCredentials(List<Call> failed) {
+        for (Call call : failed) {
+            if (call.failure().exitCode() == ErrorCode.BAD_CREDENTIALS.exitCode()) {
+                throw call.failure().exception();
+            }
+        }
+    }
+}

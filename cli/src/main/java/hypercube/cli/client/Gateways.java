@@ -1,0 +1,150 @@
+package hypercube.cli.client;
+
+import hypercube.cli.terminal.Progress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** A session that outlives its gateway: when one is lost it goes on at another, set up in the same way. */
+public final class Gateways {
+    private static final int MOST_LOSSES = 3;
+
+    private enum Place {
+        THIS_PROCESS,
+        THIS_MACHINE,
+        ELSEWHERE
+    }
+
+    private final Place place;
+    private final List<GatewayUrl> urls;
+    private final Supplier<Gateway> opener;
+    private final Progress progress;
+    private final List<Consumer<Gateway>> setUp = new CopyOnWriteArrayList<>();
+    private CompletableFuture<Gateway> current;
+
+    private Gateways(Place place, List<GatewayUrl> urls, Supplier<Gateway> opener, Progress progress) {
+        this.place = place;
+        this.urls = urls;
+        this.opener = opener;
+        this.progress = progress;
+    }
+
+    public static Gateways embedded(Path home, Progress progress) {
+        return new Gateways(Place.THIS_PROCESS, List.of(), () -> Gateway.embedded(home), progress);
+    }
+
+    public static Gateways remote(List<GatewayUrl> urls, Progress progress) {
+        return new Gateways(Place.ELSEWHERE, urls, new Dialler(urls, Dialler.Preference.WARM), progress);
+    }
+
+    /** Those of a cluster that {@code cluster up} started. */
+    public static Gateways local(List<GatewayUrl> urls, Progress progress) {
+        return new Gateways(Place.THIS_MACHINE, urls, new Dialler(urls, Dialler.Preference.WARM), progress);
+    }
+
+    public boolean isEmbedded() {
+        return place == Place.THIS_PROCESS;
+    }
+
+    boolean seeLocalFiles() {
+        return place != Place.ELSEWHERE;
+    }
+
+    Progress progress() {
+        return progress;
+    }
+
+    /** Up to {@code count} sessions, each set up as this one and starting at a gateway of its own. */
+    public List<Gateways> spreadOver(int count) {
+        if (Math.min(count, urls.size()) <= 1) {
+            return List.of(this);
+        }
+        var sessions = new ArrayList<Gateways>();
+        for (int first = 0; first < Math.min(count, urls.size()); first++) {
+            var rotated = new ArrayList<>(urls);
+            Collections.rotate(rotated, -first);
+            var session = new Gateways(place, rotated, new Dialler(rotated, Dialler.Preference.FIRST_LISTED), progress);
+            session.setUp.addAll(setUp);
+            sessions.add(session);
+        }
+        return sessions;
+    }
+
+    /** A gateway that is not known to be lost. Threads that ask at once share one search, and its failure. */
+    public Gateway current() {
+        return search().join();
+    }
+
+    /** Runs work that is safe to repeat, again at another gateway if this one is lost meanwhile. */
+    public <T> T withFailover(Function<Gateway, T> work) {
+        for (int losses = 0; ; losses++) {
+            var gateway = current();
+            try {
+                return work.apply(gateway);
+            } catch (RuntimeException failed) {
+                if (!gateway.isLost() || losses == MOST_LOSSES) {
+                    throw failed;
+                }
+            }
+        }
+    }
+
+    /** Changes the session now, and every session that replaces it. */
+    public void prepare(Consumer<Gateway> change) {
+        withFailover(gateway -> {
+            change.accept(gateway);
+            return null;
+        });
+        remember(change);
+    }
+
+    /** Repeats, in every later session, a change that has been made to this one. */
+    public void remember(Consumer<Gateway> change) {
+        setUp.add(change);
+    }
+
+    public void set(String setting, Object value) {
+        prepare(gateway -> gateway.execute("SET %s=`%s`".formatted(setting, value), Map.of()));
+    }
+
+    public void readVersion(long version) {
+        set("spark.hypercube.version", version);
+    }
+
+    /** Ends a remote session, so that the gateway need not wait for it to time out. */
+    public synchronized CompletableFuture<Void> close() {
+        return current == null || isEmbedded()
+                ? CompletableFuture.completedFuture(null)
+                : current.thenCompose(gateway -> gateway.giveUp("the session was closed"));
+    }
+
+    private synchronized CompletableFuture<Gateway> search() {
+        if (current == null || current.isCompletedExceptionally()) {
+            current = Background.supply(this::open);
+        } else if (current.isDone() && current.join().isLost()) {
+            progress.note("Lost the gateway " + current.join().name() + "; looking for another.");
+            current = Background.supply(this::open);
+        }
+        return current;
+    }
+
+    private Gateway open() {
+        var gateway = opener.get();
+        try {
+            setUp.forEach(change -> change.accept(gateway));
+        } catch (RuntimeException failed) {
+            if (!gateway.isLost()) {
+                gateway.giveUp("its session could not be set up");
+                throw failed;
+            }
+        }
+        return gateway;
+    }
+}

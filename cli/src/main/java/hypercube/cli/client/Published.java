@@ -1,0 +1,43 @@
+package hypercube.cli.client;
+
+import static java.util.stream.Collectors.joining;
+
+import java.sql.Timestamp;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.spark.sql.Row;
+
+/**
+ * A load version, as a client sees it.
+ *
+ * @param key null if the load had none
+ * @param tables the rows of each table
+ */
+public record Published(long version, String published, String key, SortedMap<String, Long> tables) {
+    /** Oldest first. */
+    public static List<Published> all(Gateways gateways) {
+        return gateways.withFailover(gateway -> gateway.call("versions", Map.of())).stream()
+                .map(Published::of)
+                .toList();
+    }
+
+    public static String counts(Map<String, Long> tables) {
+        return tables.entrySet().stream()
+                .map(table -> "%s %,d".formatted(table.getKey(), table.getValue()))
+                .collect(joining("; "));
+    }
+
+    private static Published of(Row row) {
+        return new Published(
+                row.<Long>getAs("version"),
+                row.<Timestamp>getAs("published")
+                        .toInstant()
+                        .truncatedTo(ChronoUnit.SECONDS)
+                        .toString(),
+                row.getAs("key"),
+                new TreeMap<>(row.<String, Long>getJavaMap(row.fieldIndex("tables"))));
+    }
+}

@@ -1,0 +1,25 @@
+package hypercube.cli.client;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** A query kept in a file. */
+public final class SqlFile {
+    private static final String BYTE_ORDER_MARK = "^\uFEFF";
+
+    private SqlFile() {}
+
+    public static String read(Path file) {
+        try {
+            return Files.readString(file).replaceFirst(BYTE_ORDER_MARK, "");
+        } catch (CharacterCodingException notText) {
+            throw new CodedException(ErrorCode.CORRUPT_FILE, file + " is not text in UTF-8.");
+        } catch (IOException unreadable) {
+            throw new CodedException(ErrorCode.FILE_NOT_FOUND, "There is no readable file " + file + ".");
+        }
+    }
+}

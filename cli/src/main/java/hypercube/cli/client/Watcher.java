@@ -1,0 +1,95 @@
+package hypercube.cli.client;
+
+import hypercube.cli.terminal.Progress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.spark.sql.Row;
+
+/** Follows the one query or load that a person is waiting for: shows its estimate and progress, and can cancel it. */
+public final class Watcher {
+    private static final int POLL_MILLIS = 500;
+    private static final Duration UNTIL_IT_ARRIVES = Duration.ofMillis(20);
+
+    private final Progress progress;
+    private volatile Watched watched;
+
+    private static final class Watched {
+        final Gateway gateway;
+        final String id;
+        volatile boolean cancelled;
+        String estimate = "";
+
+        Watched(Gateway gateway, String id) {
+            this.gateway = gateway;
+            this.id = id;
+        }
+    }
+
+    public Watcher(Progress progress) {
+        this.progress = progress;
+    }
+
+    /** Does the work, which the gateway knows by {@code id}. */
+    public <T> T follow(Gateway gateway, String id, Supplier<T> work) {
+        var job = new Watched(gateway, id);
+        watched = job;
+        CompletableFuture<Void> polling = Background.run(() -> poll(job));
+        try {
+            T result = work.get();
+            polling.exceptionally(lostAfterTheEnd -> null).join();
+            return result;
+        } finally {
+            synchronized (this) {
+                watched = null;
+                progress.clear();
+            }
+        }
+    }
+
+    /** Asks the gateway to stop what is being followed, and tells whether anything is. */
+    public boolean cancel() {
+        var job = watched;
+        if (job != null) {
+            job.cancelled = true;
+        }
+        return job != null;
+    }
+
+    private void poll(Watched job) {
+        long startedNanos = System.nanoTime();
+        while (watched == job) {
+            Row status = job.gateway
+                    .call("status", Map.of("id", job.id, "wait_millis", POLL_MILLIS))
+                    .get(0);
+            String state = status.getAs("state");
+            show(job, status, Duration.ofNanos(System.nanoTime() - startedNanos));
+            if (state.equals("complete") || state.equals("failed")) {
+                return;
+            } else if (state.equals("unknown")) {
+                Background.pause(UNTIL_IT_ARRIVES);
+            } else if (job.cancelled) {
+                job.gateway.call("cancel", Map.of("id", job.id));
+            }
+        }
+    }
+
+    private synchronized void show(Watched job, Row status, Duration elapsed) {
+        if (watched != job) {
+            return;
+        }
+        String estimate = status.getAs("text");
+        if (estimate != null && !estimate.equals(job.estimate)) {
+            progress.note(estimate.startsWith(job.estimate) ? estimate.substring(job.estimate.length()) : estimate);
+            job.estimate = estimate;
+        }
+        switch (status.<String>getAs("state")) {
+            case "queued" -> progress.show("waiting for its turn, " + elapsed.toSeconds() + " s");
+            case "running" ->
+                progress.show(
+                        status.<Double>getAs("progress"), status.getAs("phase") + ", " + elapsed.toSeconds() + " s");
+            default -> {}
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package hypercube.cli.client;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DraftTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void anUnpublishedDraftLeavesNothingNotEvenParents() {
+        try (var draft = Draft.of(folder.resolve("a/b"))) {
+            draft.append("rows", new byte[1]);
+        }
+        assertArrayEquals(new String[0], folder.toFile().list());
+    }
+
+    @Test
+    void ofTwoDraftsForOneTargetOnlyTheFirstIsPublished() {
+        var target = folder.resolve("a/b");
+        try (var first = Draft.of(target);
+                var second = Draft.of(target)) {
+            first.append("first", new byte[1]);
+            second.append("second", new byte[1]);
+            first.publish();
+            assertEquals(
+                    ErrorCode.OUTPUT_EXISTS,
+                    assertThrows(CodedException.class, second::publish).code());
+        }
+        assertArrayEquals(new String[] {"first"}, target.toFile().list());
+    }
+}
