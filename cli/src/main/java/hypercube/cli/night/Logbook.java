@@ -1,0 +1,118 @@
+package hypercube.cli.night;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import hypercube.gateway.Failure;
+import hypercube.store.error.ErrorCode;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** What has happened to each query so far, in this process and in those that began the same night before it. */
+final class Logbook {
+    private static final Failure INTERRUPTED = new Failure(ErrorCode.CANCELLED, "The night's client was stopped.");
+
+    private final long version;
+    private final Terms terms;
+    private final Instant start;
+    private final Map<String, Entry> entries = new LinkedHashMap<>();
+
+    Logbook(long version, Terms terms, Instant now, List<Assignment> queries, Optional<Summary> earlier) {
+        this.version = version;
+        this.terms = terms;
+        this.start = earlier.map(night -> Instant.ofEpochMilli(night.startedEpochMillis()))
+                .orElse(now);
+        var runs = new HashMap<String, List<Run>>();
+        earlier.ifPresent(night -> night.queries().forEach(query -> runs.put(query.name(), closed(query))));
+        queries.forEach(query ->
+                entries.put(query.name(), Entry.waiting(query, runs.getOrDefault(query.name(), List.of()))));
+    }
+
+    long version() {
+        return version;
+    }
+
+    /** The first time that the clock shows the deadline after the night's start. */
+    Optional<Instant> deadline() {
+        var local = start.atZone(ZoneId.systemDefault());
+        return terms.deadline()
+                .map(time -> (time.isAfter(local.toLocalTime()) ? local : local.plusDays(1))
+                        .with(time)
+                        .toInstant());
+    }
+
+    synchronized void record(String name, Run run) {
+        entries.put(name, entries.get(name).with(run));
+    }
+
+    synchronized void complete(String name, Run run, JsonNode report) {
+        var entry = entries.get(name).with(run);
+        entries.put(name, entry.completed(report.path("result_rows").asLong(), secondsUntil(run.endedEpochMillis())));
+    }
+
+    /** Enters a result that was found published. The run that made it may have ended unheard, or be unknown here. */
+    synchronized void adopt(String name, JsonNode report) {
+        var id = report.path("id").asText();
+        var run = entries.get(name).runs().stream()
+                .filter(known -> known.id().equals(id))
+                .findFirst()
+                .orElseGet(() -> Run.begun(id, "unknown"));
+        boolean heard = run.error() == null && run.seconds() > 0;
+        complete(name, heard ? run : run.ended(report, System.currentTimeMillis(), null), report);
+    }
+
+    synchronized void fail(String name, Failure why) {
+        entries.put(name, entries.get(name).failed(why));
+    }
+
+    synchronized Summary soFar() {
+        return summary(Entry.Status.RUNNING, null, secondsUntil(System.currentTimeMillis()));
+    }
+
+    /** @param halt why the night was given up, if it was */
+    synchronized Summary atTheEnd(Optional<Failure> halt) {
+        var now = soFar();
+        if (now.complete() == entries.size()) {
+            double last = entries.values().stream()
+                    .map(Entry::completionSeconds)
+                    .max(Double::compare)
+                    .orElseThrow();
+            return summary(Entry.Status.COMPLETE, null, last);
+        }
+        var why = halt.orElse(new Failure(
+                ErrorCode.FAILED,
+                "%,d of %,d queries failed, and %s says why. Run the same command again to do what is missing."
+                        .formatted(now.failed(), entries.size(), Summary.FILE)));
+        return summary(Entry.Status.FAILED, why, now.seconds());
+    }
+
+    private Summary summary(Entry.Status status, Failure error, double seconds) {
+        return new Summary(
+                status,
+                error,
+                version,
+                terms.pairwise(),
+                terms.share(),
+                start.toEpochMilli(),
+                deadline().map(Instant::toEpochMilli).orElse(null),
+                seconds,
+                List.copyOf(entries.values()));
+    }
+
+    private double secondsUntil(long epochMillis) {
+        return (epochMillis - start.toEpochMilli()) / 1e3;
+    }
+
+    /** An earlier client's runs. One that it never saw the end of is marked so. */
+    private static List<Run> closed(Entry earlier) {
+        return earlier.runs().stream()
+                .map(run -> run.error() == null && run.seconds() == 0
+                        ? run.ended(MissingNode.getInstance(), run.startedEpochMillis(), INTERRUPTED)
+                        : run)
+                .toList();
+    }
+}

@@ -1,0 +1,191 @@
+package hypercube.cli.night;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import hypercube.cli.client.Background;
+import hypercube.cli.client.Destination;
+import hypercube.cli.client.Gateway;
+import hypercube.cli.client.Gateways;
+import hypercube.cli.client.LocalFolder;
+import hypercube.cli.terminal.Progress;
+import hypercube.gateway.Failure;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+
+/** A batch of queries over one version: pin the version, check every query, then run them side by side. */
+public final class Night {
+    /** A gateway's driver launches a few thousand tasks a second, which keeps about this many machines busy. */
+    private static final int MACHINES_PER_GATEWAY = 128;
+
+    private static final int FEWEST_IN_FLIGHT = 4;
+    private static final int MOST_IN_FLIGHT_PER_GATEWAY = 32;
+    private static final Duration TICK = Duration.ofMillis(250);
+    private static final int TICKS_PER_SAVE = 4;
+
+    private final List<Assignment> batch;
+    private final Destination out;
+    private final Terms terms;
+    private final Gateways gateways;
+    private final Progress progress;
+    private final Instant start = Instant.now();
+
+    public Night(List<Assignment> batch, Destination out, Terms terms, Gateways gateways, Progress progress) {
+        this.batch = batch;
+        this.out = out;
+        this.terms = terms;
+        this.gateways = gateways;
+        this.progress = progress;
+    }
+
+    /** Throws only if the night cannot begin. How it ended is in the summary. */
+    public Summary run() throws IOException {
+        try (var folder = new OutFolder(out, gateways)) {
+            long version = pin(folder.earlier());
+            folder.claim();
+            var earlier = folder.earlier();
+            earlier.ifPresent(night -> requireSameVersion(night, version));
+            var logbook = new Logbook(version, terms, start, batch, earlier);
+            // Before any result exists, so that whoever finds one can tell the night's version.
+            folder.save(logbook.soFar());
+
+            gateways.set("spark.hypercube.share", terms.share());
+            var runner = new Runner(out, logbook, terms, progress);
+            var lanes = lanes();
+            var tasks = check(runner, lanes);
+            progress.note("Version %d: %,d of %,d queries to run, %d at once."
+                    .formatted(version, tasks.size(), batch.size(), lanes.size()));
+            var agenda = new Agenda(tasks, InstantSource.system());
+            follow(Background.run(() -> work(agenda, runner, lanes)), agenda, logbook, folder);
+
+            var summary = logbook.atTheEnd(runner.halt());
+            folder.save(summary);
+            if (summary.error() == null) {
+                unpin();
+            }
+            logbook.deadline()
+                    .ifPresent(deadline -> progress.note(
+                            "Ended at " + new Forecast(Instant.now(), Optional.of(deadline)).text() + "."));
+            return summary;
+        }
+    }
+
+    private long pin(Optional<Summary> earlier) {
+        earlier.ifPresent(night -> terms.version().ifPresent(asked -> requireSameVersion(night, asked)));
+        var arguments = new HashMap<String, Object>(Map.of("name", pinName()));
+        earlier.map(Summary::version).or(terms::version).ifPresent(version -> arguments.put("version", version));
+        long version = gateways.withFailover(gateway -> gateway.call("pin", arguments))
+                .get(0)
+                .getAs("version");
+        gateways.readVersion(version);
+        return version;
+    }
+
+    /** The pin outlives gateways and this process, so an unfinished night finds its version for another day. */
+    private String pinName() {
+        return "night "
+                + (out instanceof LocalFolder folder
+                        ? folder.path().toAbsolutePath().normalize()
+                        : out);
+    }
+
+    private void unpin() {
+        try {
+            gateways.current().call("unpin", Map.of("name", pinName()));
+        } catch (RuntimeException leftToLapse) {
+            // Every result is published; the version is only kept a little longer than it need be.
+        }
+    }
+
+    private void requireSameVersion(Summary earlier, long version) {
+        if (earlier.version() != version) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION,
+                    "The night in %s reads version %d, not %d. Leave --version out to go on with it, or choose another --out."
+                            .formatted(out, earlier.version(), version));
+        }
+    }
+
+    /** One for each query in flight, with the session that it uses. */
+    private List<Gateways> lanes() {
+        Gateway.Capacity cluster = gateways.withFailover(Gateway::capacity);
+        var sessions =
+                gateways.spreadOver(terms.gateways().orElse(1 + (cluster.machines() - 1) / MACHINES_PER_GATEWAY));
+        int inFlight = terms.inFlight()
+                .orElse(Math.min(
+                        Math.max(cluster.cores(), FEWEST_IN_FLIGHT), MOST_IN_FLIGHT_PER_GATEWAY * sessions.size()));
+        return IntStream.range(0, inFlight)
+                .mapToObj(lane -> sessions.get(lane % sessions.size()))
+                .toList();
+    }
+
+    private List<Task> check(Runner runner, List<Gateways> lanes) {
+        var names = new TreeSet<String>();
+        batch.forEach(query -> names.add(query.name()));
+        var tasks = new ConcurrentLinkedQueue<Task>();
+        var checked = new AtomicInteger();
+        Background.forEach(batch, lanes.size(), query -> {
+            int number = checked.getAndIncrement();
+            var inside = Optional.ofNullable(names.ceiling(query.name() + "/"))
+                    .filter(name -> name.startsWith(query.name() + "/"));
+            if (inside.isPresent()) {
+                runner.fail(
+                        query.name(),
+                        new Failure(
+                                ErrorCode.BAD_OPTION,
+                                "Its result's folder would also hold that of %s.sql. Rename one of them."
+                                        .formatted(inside.get())));
+            } else {
+                runner.check(query, lanes.get(number % lanes.size())).ifPresent(tasks::add);
+            }
+            progress.show(number / (double) batch.size(), "checking %,d queries".formatted(batch.size()));
+        });
+        return tasks.stream().sorted(Comparator.comparing(Task::name)).toList();
+    }
+
+    private static void work(Agenda agenda, Runner runner, List<Gateways> lanes) {
+        Background.forEach(lanes, lanes.size(), session -> {
+            for (Optional<Task> next; runner.halt().isEmpty() && (next = agenda.start()).isPresent(); ) {
+                runner.run(next.get(), session);
+                agenda.finish(next.get());
+            }
+        });
+    }
+
+    private void follow(CompletableFuture<Void> work, Agenda agenda, Logbook logbook, OutFolder folder) {
+        var began = Instant.now();
+        var saving = CompletableFuture.<Void>completedFuture(null);
+        for (int tick = 1; !work.isDone(); tick++) {
+            work.copy().completeOnTimeout(null, TICK.toMillis(), MILLISECONDS).join();
+            var summary = logbook.soFar();
+            var counts = "%,d of %,d complete".formatted(summary.complete(), batch.size())
+                    + (summary.failed() == 0 ? "" : ", %,d failed".formatted(summary.failed()));
+            agenda.fractionDone()
+                    .ifPresentOrElse(
+                            done -> progress.show(
+                                    (summary.complete() + summary.failed()) / (double) batch.size(),
+                                    counts + "; ends about "
+                                            + Forecast.of(began, Instant.now(), done, logbook.deadline())
+                                                    .text()),
+                            () -> progress.show(0, counts));
+            if (tick % TICKS_PER_SAVE == 0 && saving.isDone()) {
+                saving = Background.run(() -> folder.save(summary)).exceptionally(triedAgainSoon -> null);
+            }
+        }
+        saving.join();
+        work.join();
+    }
+}

@@ -1,0 +1,139 @@
+package hypercube.cli.night;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import hypercube.cli.client.Background;
+import hypercube.cli.client.Destination;
+import hypercube.cli.client.Gateway;
+import hypercube.cli.client.Gateways;
+import hypercube.cli.client.Query;
+import hypercube.cli.terminal.Progress;
+import hypercube.gateway.Failure;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Takes single queries to their end, whatever fails on the way. The published folder is the only proof that a query is
+ * done, and it can appear only once; so a result is neither lost nor made twice when a gateway or a client dies.
+ */
+final class Runner {
+    private final Destination out;
+    private final Logbook logbook;
+    private final Patience patience;
+    private final Progress progress;
+
+    Runner(Destination out, Logbook logbook, Terms terms, Progress progress) {
+        this.out = out;
+        this.logbook = logbook;
+        this.patience = new Patience(terms.patience(), InstantSource.system());
+        this.progress = progress;
+    }
+
+    Optional<Failure> halt() {
+        return patience.halt();
+    }
+
+    /** Empty if the query is not to be run, because its result is there already or because it is bad. */
+    Optional<Task> check(Assignment assignment, Gateways gateways) {
+        return persist(assignment.name(), () -> {
+            var task = assignment.read();
+            if (adopt(task, gateways)) {
+                return null;
+            }
+            gateways.current().call("check", Map.of("sql", task.sql()));
+            return task;
+        });
+    }
+
+    void run(Task task, Gateways gateways) {
+        persist(task.name(), () -> {
+            try {
+                runOnce(task, gateways.current());
+            } catch (CodedException failed) {
+                if (failed.code() != ErrorCode.OUTPUT_EXISTS || !adopt(task, gateways)) {
+                    throw failed;
+                }
+            }
+            return task;
+        });
+    }
+
+    void fail(String name, Failure why) {
+        logbook.fail(name, why);
+        progress.note(name + " failed: " + why.message());
+    }
+
+    private <T> Optional<T> persist(String name, Supplier<T> step) {
+        var failures = new ArrayList<Failure>();
+        while (halt().isEmpty()) {
+            try {
+                var result = Optional.ofNullable(step.get());
+                patience.succeeded();
+                return result;
+            } catch (RuntimeException thrown) {
+                failures.add(Failure.of(thrown));
+            }
+            var pause = patience.pauseAfter(failures);
+            if (pause.isEmpty()) {
+                fail(name, failures.get(failures.size() - 1));
+                break;
+            }
+            Background.pause(pause.get());
+        }
+        return Optional.empty();
+    }
+
+    private void runOnce(Task task, Gateway gateway) {
+        var query = Query.of(task.sql()).with("analyst", task.analyst());
+        var run = Run.begun(query.id(), gateway.name());
+        logbook.record(task.name(), run);
+        try {
+            var report = out.resolve(task.name()).publish(gateway, query, this::requireVersion);
+            logbook.complete(task.name(), run.ended(report, System.currentTimeMillis(), null), report);
+        } catch (RuntimeException thrown) {
+            var failure = Failure.of(thrown);
+            logbook.record(task.name(), run.ended(ledgerOf(query, gateway), System.currentTimeMillis(), failure));
+            throw failure.exception();
+        }
+    }
+
+    private static JsonNode ledgerOf(Query failed, Gateway gateway) {
+        try {
+            return gateway.report(failed.id());
+        } catch (CodedException lostWithTheGateway) {
+            return MissingNode.getInstance();
+        }
+    }
+
+    private boolean adopt(Task task, Gateways gateways) {
+        var published = out.resolve(task.name()).report(gateways);
+        published.ifPresent(report -> {
+            if (!Query.isRunOf(task.sql(), report.path("id").asText()) || !readsVersion(report)) {
+                throw new CodedException(
+                        ErrorCode.OUTPUT_EXISTS,
+                        "%s holds the result of another text or version of the query. Remove it, and run the night again."
+                                .formatted(out.resolve(task.name())));
+            }
+            logbook.adopt(task.name(), report);
+        });
+        return published.isPresent();
+    }
+
+    private void requireVersion(JsonNode report) {
+        if (!readsVersion(report)) {
+            throw new CodedException(
+                    ErrorCode.FAILED,
+                    "The query read version %s, and the night's is %d."
+                            .formatted(report.get("version"), logbook.version()));
+        }
+    }
+
+    private boolean readsVersion(JsonNode report) {
+        return !report.hasNonNull("version") || report.get("version").asLong() == logbook.version();
+    }
+}
