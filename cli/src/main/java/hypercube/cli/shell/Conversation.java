@@ -1,0 +1,142 @@
+package hypercube.cli.shell;
+
+import hypercube.cli.client.Gateway;
+import hypercube.cli.client.Gateways;
+import hypercube.cli.client.Preview;
+import hypercube.cli.client.Query;
+import hypercube.cli.client.Watcher;
+import hypercube.cli.terminal.Progress;
+import hypercube.cli.terminal.Table;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/** Carries out what is typed in the shell: SQL, and the shell's own commands, which begin with a dot. */
+public final class Conversation {
+    /** Hears each result, and its text in the format of the moment. */
+    public interface Output {
+        void accept(Table result, String text);
+    }
+
+    static final List<String> COMMANDS = List.of(".help", ".tables", ".schema", ".versions", ".mode", ".rows", ".quit");
+
+    private static final String HELP = """
+            End a statement with a semicolon. Tab completes, Ctrl-R searches the history, Ctrl-C cancels.
+              .tables                  list the tables
+              .schema TABLE            list a table's columns
+              .versions                list the load versions; CALL pin(3); makes the session read one
+              .mode table|csv|json     choose how rows are printed
+              .rows N                  print at most N rows
+              .quit                    leave, as does Ctrl-D
+            EXPLAIN before a query shows its grid and estimate; EXPLAIN ANALYZE runs it too.
+            """;
+    private static final Set<String> QUERIES = Set.of("select", "with", "from", "values", "table", "");
+    private static final Set<String> SESSION_CHANGES = Set.of("set", "reset", "create", "drop", "declare", "use");
+
+    private final Gateways gateways;
+    private final Watcher watcher;
+    private final Progress progress;
+    private final Output output;
+    private Table.Format format;
+    private Optional<Integer> mostRows = Optional.empty();
+    private volatile Gateway busyWith;
+
+    public Conversation(Gateways gateways, Watcher watcher, Progress progress, Table.Format format, Output output) {
+        this.gateways = gateways;
+        this.watcher = watcher;
+        this.progress = progress;
+        this.format = format;
+        this.output = output;
+    }
+
+    static boolean isCommand(String text) {
+        return text.stripLeading().startsWith(".");
+    }
+
+    static boolean isFarewell(String text) {
+        return text.strip().matches("(?i)(\\.?(quit|exit)|\\.q);?");
+    }
+
+    /** Carries out a command or some statements. Throws at the first that fails. */
+    void hear(String text) {
+        if (isCommand(text)) {
+            obey(text.strip().replaceFirst(";$", "").split("\\s+"));
+        } else {
+            Statements.in(text + "\n;").whole().forEach(this::execute);
+        }
+    }
+
+    /** Stops what is running, on the cluster too. Any thread may call it. */
+    void cancel() {
+        var gateway = busyWith;
+        if (!watcher.cancel() && gateway != null) {
+            gateway.cancelAll();
+        }
+    }
+
+    private void obey(String[] words) {
+        var argument = words.length == 2 ? words[1] : "";
+        if (words[0].equals(".help")) {
+            progress.note(HELP);
+        } else if (words[0].equals(".tables")) {
+            execute("SHOW TABLES");
+        } else if (words[0].equals(".versions")) {
+            execute("CALL versions()");
+        } else if (words[0].equals(".schema") && !argument.isEmpty()) {
+            execute("DESCRIBE " + argument);
+        } else if (words[0].equals(".mode") && argument.matches("(?i)table|csv|json")) {
+            format = Table.Format.valueOf(argument.toUpperCase(Locale.ROOT));
+        } else if (words[0].equals(".rows") && argument.matches("[1-9]\\d{0,8}")) {
+            mostRows = Optional.of(Integer.valueOf(argument));
+        } else {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION, "Cannot make sense of '%s'. Try .help.".formatted(String.join(" ", words)));
+        }
+    }
+
+    private void execute(String sql) {
+        var verb = Statements.verbOf(sql);
+        if (QUERIES.contains(verb)) {
+            query(sql);
+        } else if (SESSION_CHANGES.contains(verb) || sql.matches("(?is).*\\bCALL\\s+(un)?pin\\b.*")) {
+            print(gateways.withFailover(gateway -> statement(sql, gateway)));
+            gateways.remember(gateway -> statement(sql, gateway));
+        } else {
+            // Not repeated at another gateway: it may be a load without a key.
+            print(statement(sql, gateways.current()));
+        }
+    }
+
+    private void query(String sql) {
+        var preview = gateways.withFailover(gateway -> {
+            var run = Query.of(sql).announced();
+            return watcher.follow(gateway, run.id(), () -> Preview.of(gateway, run, format, mostRows));
+        });
+        output.accept(preview.table(), preview.table().in(format));
+        progress.note(preview.summary());
+    }
+
+    private Table statement(String sql, Gateway gateway) {
+        busyWith = gateway;
+        try {
+            return gateway.withResultOf(sql, result -> Table.of(List.of(result.columns()), result.collectAsList()));
+        } finally {
+            busyWith = null;
+        }
+    }
+
+    /** A lone value, such as a plan, reads better without a box around it. */
+    private void print(Table table) {
+        if (format == Table.Format.TABLE
+                && table.rows().size() == 1
+                && table.columns().size() == 1
+                && table.rows().get(0).get(0).isTextual()) {
+            output.accept(table, table.rows().get(0).get(0).asText().stripTrailing() + "\n");
+        } else if (!table.columns().isEmpty()) {
+            output.accept(table, table.in(format));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package hypercube.cli.shell;
+
+import hypercube.cli.client.Gateways;
+import hypercube.cli.terminal.Progress;
+import hypercube.gateway.Failure;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.jline.reader.EOFError;
+import org.jline.reader.EndOfFileException;
+import org.jline.reader.LineReader;
+import org.jline.reader.LineReaderBuilder;
+import org.jline.reader.ParsedLine;
+import org.jline.reader.UserInterruptException;
+import org.jline.reader.impl.DefaultParser;
+import org.jline.terminal.Terminal;
+import org.jline.terminal.TerminalBuilder;
+
+/** Reads statements from a person or from a script, and hands them to a {@link Conversation}. */
+public record Shell(Conversation conversation, Gateways gateways, Progress progress) {
+    private static final Path HISTORY = Path.of(System.getProperty("user.home"), ".hypercube_history");
+
+    /** A failure ends the script, with that failure's exit code. */
+    public void follow(BufferedReader script) throws IOException {
+        var text = new StringBuilder();
+        for (String line; (line = script.readLine()) != null && !(text.isEmpty() && Conversation.isFarewell(line)); ) {
+            if (isWhole(text.append(line).append('\n').toString())) {
+                conversation.hear(text.toString());
+                text.setLength(0);
+            }
+        }
+        conversation.hear(text.toString());
+    }
+
+    /** A failure is shown, and the person goes on. */
+    public void talk() throws IOException {
+        try (var terminal = TerminalBuilder.builder().system(true).build()) {
+            terminal.handle(Terminal.Signal.INT, signal -> conversation.cancel());
+            var names = new Names(Map.of());
+            var reader = LineReaderBuilder.builder()
+                    .terminal(terminal)
+                    .parser(new UntilSemicolon())
+                    .completer(names)
+                    .variable(LineReader.HISTORY_FILE, HISTORY)
+                    .variable(LineReader.HISTORY_IGNORE, "*token*")
+                    .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P > ")
+                    .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
+                    .option(LineReader.Option.CASE_INSENSITIVE, true)
+                    .build();
+            progress.note("Connected to %s. Type .help for help."
+                    .formatted(gateways.current().name()));
+            do {
+                names.refresh(gateways);
+            } while (answer(reader));
+        }
+    }
+
+    /** Tells whether to go on. */
+    private boolean answer(LineReader reader) {
+        try {
+            String text = reader.readLine("hypercube> ");
+            if (Conversation.isFarewell(text)) {
+                return false;
+            }
+            conversation.hear(text);
+        } catch (EndOfFileException controlD) {
+            return false;
+        } catch (UserInterruptException controlC) {
+            // Drops the line that was being typed.
+        } catch (RuntimeException failed) {
+            progress.note(Failure.of(failed).message());
+        }
+        return true;
+    }
+
+    private static boolean isWhole(String text) {
+        return Conversation.isCommand(text)
+                || Conversation.isFarewell(text)
+                || Statements.in(text).rest().isEmpty();
+    }
+
+    /** Makes Enter begin a new line of the same statement, until that has its semicolon. */
+    private static final class UntilSemicolon extends DefaultParser {
+        UntilSemicolon() {
+            setEscapeChars(new char[0]);
+            setQuoteChars(new char[0]);
+        }
+
+        @Override
+        public ParsedLine parse(String text, int cursor, ParseContext context) {
+            if (context == ParseContext.ACCEPT_LINE && !isWhole(text)) {
+                throw new EOFError(-1, cursor, "The statement has no semicolon yet");
+            }
+            return super.parse(text, cursor, context);
+        }
+
+        @Override
+        public boolean isDelimiterChar(CharSequence text, int position) {
+            char character = text.charAt(position);
+            return !Character.isLetterOrDigit(character) && character != '_' && character != '.';
+        }
+    }
+}
