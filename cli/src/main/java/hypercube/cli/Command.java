@@ -1,5 +1,6 @@
 package hypercube.cli;
 
+import hypercube.gateway.Failure;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
@@ -35,12 +36,12 @@ abstract class Command implements Callable<Integer> {
             description = "Show this help.")
     boolean help;
 
-    /** Does the work and gives its result to the console. To end otherwise than with 0, throws a {@link Failure}. */
+    /** Does the work and gives its result to the console. To end otherwise than with 0, throws a CodedException. */
     abstract void run(Console console) throws Exception;
 
     @Override
     public final Integer call() {
-        var console = Console.of(json ? Console.Style.JSON : Console.Style.TEXT);
+        var console = new Console(json ? Console.Style.JSON : Console.Style.TEXT);
         try {
             run(console);
             return 0;

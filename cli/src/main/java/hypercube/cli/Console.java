@@ -1,7 +1,8 @@
 package hypercube.cli;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.PrintStream;
+import hypercube.cli.terminal.Progress;
+import hypercube.gateway.Failure;
+import hypercube.gateway.Json;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -13,35 +14,38 @@ final class Console {
     }
 
     private final Style style;
-    private final PrintStream out = System.out;
+    private final Progress progress = Progress.onStandardError();
+    private boolean resultGiven;
 
-    private Console(Style style) {
+    Console(Style style) {
         this.style = style;
     }
 
-    static Console of(Style style) {
-        return new Console(style);
-    }
-
     /** Gives the command's result: {@code fields} with --json, and otherwise {@code text}. */
-    void result(Map<String, ?> fields, String text) {
-        out.println(style == Style.JSON ? new ObjectMapper().valueToTree(fields) : text.stripTrailing());
+    void result(Object fields, String text) {
+        progress.clear();
+        System.out.println(style == Style.JSON ? Json.write(fields) : text.stripTrailing());
+        resultGiven = true;
     }
 
     /** Tells the user something on the way. */
     void note(String text) {
-        System.err.println(text.stripTrailing());
+        progress.note(text);
     }
 
-    /** Reports the failure, and returns its exit code. */
+    Progress progress() {
+        return progress;
+    }
+
+    /** Reports the failure, and returns its exit code. A result that was given already tells of the failure itself. */
     int fail(Failure failure) {
-        note("hypercube: " + failure.getMessage());
-        if (style == Style.JSON) {
+        note("hypercube: " + failure.message());
+        if (style == Style.JSON && !resultGiven) {
             var fields = new LinkedHashMap<String, Object>();
             fields.put("status", "failed");
-            fields.put("error", Map.of("code", failure.code(), "message", failure.getMessage()));
+            fields.put("error", Map.of("code", failure.code(), "message", failure.message()));
             result(fields, "");
         }
-        return failure.kind().exitCode();
+        return failure.exitCode();
     }
 }

@@ -1,11 +1,15 @@
 package hypercube.cli;
 
+import hypercube.gateway.Failure;
+import hypercube.store.error.ErrorCode;
 import java.util.Arrays;
+import java.util.Locale;
+import java.util.logging.LogManager;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
-/** The command line. Every command ends in one of the exit codes of {@link Failure.Kind}, or in 0. */
+/** The command line. Every command ends in one of the exit codes of {@link ErrorCode}, or in 0. */
 @CommandLine.Command(
         name = "hypercube",
         description = "Runs a many-table join across many machines in one shuffle round.",
@@ -19,11 +23,26 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "3:Refused for now, such as too few workers; try later",
             "4:A load's outcome is unknown; repeat it with the same key"
         },
-        subcommands = {ClusterCommand.class, NodeCommand.class, CommandLine.HelpCommand.class})
+        subcommands = {
+            DemoCommand.class,
+            GenerateCommand.class,
+            LoadCommand.class,
+            VersionsCommand.class,
+            ExplainCommand.class,
+            QueryCommand.class,
+            NightCommand.class,
+            ShellCommand.class,
+            ClusterCommand.class,
+            NodeCommand.class,
+            CommandLine.HelpCommand.class
+        })
 public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        System.setProperty("log4j2.configurationFile", "classpath:hypercube/cli/log4j2.properties");
+        LogManager.getLogManager().reset();
+        Locale.setDefault(Locale.US);
         System.exit(new CommandLine(new Main())
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -35,14 +54,14 @@ public final class Main {
         var command = wrong.getCommandLine();
         if (arguments.length == 0) {
             command.usage(System.err);
-            return Failure.Kind.BAD_INPUT.exitCode();
+            return ErrorCode.BAD_OPTION.exitCode();
         }
         var advice = wrong instanceof UnmatchedArgumentException unmatched
                         && !unmatched.getSuggestions().isEmpty()
                 ? "Did you mean " + unmatched.getSuggestions().get(0) + "?"
                 : "See `" + command.getCommandSpec().qualifiedName() + " --help`.";
-        var failure = Failure.badInput("BAD_OPTION", wrong.getMessage() + ". " + advice);
-        return Console.of(Arrays.asList(arguments).contains("--json") ? Console.Style.JSON : Console.Style.TEXT)
+        var failure = new Failure(ErrorCode.BAD_OPTION, wrong.getMessage() + ". " + advice);
+        return new Console(Arrays.asList(arguments).contains("--json") ? Console.Style.JSON : Console.Style.TEXT)
                 .fail(failure);
     }
 }

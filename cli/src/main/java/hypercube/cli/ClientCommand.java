@@ -1,0 +1,62 @@
+package hypercube.cli;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import hypercube.cli.client.GatewayUrl;
+import hypercube.cli.client.Gateways;
+import hypercube.cli.client.Watcher;
+import hypercube.cli.terminal.Progress;
+import hypercube.cluster.local.LocalCluster;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.nio.file.Files;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A command that works through a gateway: a remote one, one of the cluster in --home, or else an embedded one. */
+abstract class ClientCommand extends Command {
+    private static final int FAREWELL_SECONDS = 2;
+
+    /** No gateway is contacted or started until the command first asks for one. */
+    abstract void run(Console console, Gateways gateways, Watcher watcher) throws Exception;
+
+    @Override
+    final void run(Console console) throws Exception {
+        var gateways = gateways(console.progress());
+        var watcher = new Watcher(console.progress());
+        var ended = new CompletableFuture<Void>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            if (watcher.cancel()) {
+                awaitBriefly(ended);
+            }
+            awaitBriefly(gateways.close());
+        }));
+        try {
+            run(console, gateways, watcher);
+        } finally {
+            ended.complete(null);
+        }
+    }
+
+    private Gateways gateways(Progress progress) {
+        if (connect != null) {
+            var token = Optional.ofNullable(System.getenv("HYPERCUBE_TOKEN"));
+            var urls = GatewayUrl.parseAll(connect).stream()
+                    .map(url -> token.map(url::withToken).orElse(url))
+                    .toList();
+            return Gateways.remote(urls, progress);
+        }
+        if (Files.exists(home) && !Files.isDirectory(home)) {
+            throw new CodedException(ErrorCode.BAD_OPTION, "--home must be a folder, and " + home + " is a file.");
+        }
+        return LocalCluster.at(home)
+                .map(cluster -> Gateways.local(GatewayUrl.parseAll(String.join(",", cluster.gatewayUrls())), progress))
+                .orElseGet(() -> Gateways.embedded(home, progress));
+    }
+
+    private static void awaitBriefly(CompletableFuture<Void> end) {
+        end.exceptionally(failed -> null)
+                .completeOnTimeout(null, FAREWELL_SECONDS, SECONDS)
+                .join();
+    }
+}

@@ -1,0 +1,119 @@
+package hypercube.cli;
+
+import hypercube.cli.client.Gateways;
+import hypercube.cli.client.Generation;
+import hypercube.cli.client.Load;
+import hypercube.cli.client.LocalFolder;
+import hypercube.cli.client.Preview;
+import hypercube.cli.client.Published;
+import hypercube.cli.client.Query;
+import hypercube.cli.client.Source;
+import hypercube.cli.client.Watcher;
+import hypercube.cli.night.Assignment;
+import hypercube.cli.night.Night;
+import hypercube.cli.night.Summary;
+import hypercube.cli.night.Terms;
+import hypercube.cli.terminal.Table;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.IOUtils;
+import picocli.CommandLine;
+
+@CommandLine.Command(
+        name = "demo",
+        description = "Generate, load, explain and run a small ring hunt, then a small night.")
+final class DemoCommand extends ClientCommand {
+    private static final long TRANSFERS = 200_000;
+    private static final int RINGS_SHOWN = 5;
+    private static final String KEY_PREFIX = "demo-";
+    private static final List<String> TABLES = List.of("transfers", "accounts", "devices");
+    private static final Map<String, List<String>> NIGHT = Map.of(
+            "ada", List.of("01-triangle", "03-ring-of-four"),
+            "ben", List.of("06-shared-device", "07-layering-chain"),
+            "cleo", List.of("09-scatter-gather", "12-closed-today"));
+
+    /** Goes before the tables' names in a store that has been loaded otherwise, so that nobody's data is replaced. */
+    private String prefix;
+
+    @Override
+    void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
+        Consumer<String> tell = json ? console::note : System.out::println;
+        var versions = Published.all(gateways);
+        prefix = versions.stream().allMatch(DemoCommand::isDemo) ? "" : "demo_";
+        var folder = Files.createTempDirectory("hypercube-demo-");
+
+        tell.accept("1. Generate %,d transfers, with their accounts and devices, and load them.".formatted(TRANSFERS));
+        var loaded = versions.stream()
+                .filter(version -> isDemo(version) && version.tables().containsKey(prefix + TABLES.get(0)))
+                .findFirst();
+        long version = loaded.isPresent() ? loaded.get().version() : load(folder.resolve("data"), gateways, watcher);
+        gateways.readVersion(version);
+        tell.accept("   They are version %d.".formatted(version));
+
+        String ring = sql("demo-ring.sql");
+        tell.accept(
+                "\n2. Explain a hunt for money that goes round three accounts and comes back.\n\n" + ring.indent(3));
+        gateways.set("spark.hypercube.workers", 2000);
+        String plan = gateways.withFailover(gateway -> gateway.call("explain", Map.of("sql", ring)))
+                .get(0)
+                .getAs("text");
+        tell.accept(("On 2,000 workers it would be:\n" + plan).indent(3));
+        gateways.prepare(gateway -> gateway.execute("RESET spark.hypercube.workers", Map.of()));
+
+        tell.accept("3. Run it here.\n");
+        var rings = gateways.withFailover(gateway -> Preview.of(gateway, Query.of(ring), RINGS_SHOWN));
+        tell.accept((rings.table().in(Table.Format.TABLE) + rings.summary()).indent(3));
+
+        tell.accept("4. Run a small night, for %d analysts.".formatted(NIGHT.size()));
+        var night = night(folder, version, gateways, console);
+        if (night.error() != null) {
+            throw night.error().exception();
+        }
+        console.result(
+                Map.of("status", "complete", "version", version, "rings", rings.report(), "night", night),
+                "%s%nIts queries and results are in %s."
+                                .formatted(night.text(), folder)
+                                .indent(3) + "\nNext, try `./hypercube shell`, or follow docs/tutorial.md.");
+    }
+
+    private long load(Path data, Gateways gateways, Watcher watcher) throws IOException {
+        try {
+            new Generation(TRANSFERS, 1, data.toString()).run(gateways, watcher);
+            var sources = TABLES.stream()
+                    .map(table -> new Source(prefix + table, data.resolve(table).toString()))
+                    .toList();
+            return new Load(sources, false, KEY_PREFIX + UUID.randomUUID()).run(gateways, watcher);
+        } finally {
+            FileUtils.deleteQuietly(data.toFile());
+        }
+    }
+
+    private Summary night(Path folder, long version, Gateways gateways, Console console) throws IOException {
+        var batch = folder.resolve("batch");
+        for (var analyst : NIGHT.entrySet()) {
+            var desk = Files.createDirectories(batch.resolve(analyst.getKey()));
+            for (String query : analyst.getValue()) {
+                Files.writeString(desk.resolve(query + ".sql"), sql(query + ".sql"));
+            }
+        }
+        var out = new LocalFolder(folder.resolve("results"));
+        return new Night(Assignment.allIn(batch), out, Terms.usualFor(version), gateways, console.progress()).run();
+    }
+
+    private String sql(String resource) throws IOException {
+        return IOUtils.toString(DemoCommand.class.getResource(resource), StandardCharsets.UTF_8)
+                .replaceAll("(FROM|JOIN) (" + String.join("|", TABLES) + ")", "$1 " + prefix + "$2");
+    }
+
+    private static boolean isDemo(Published version) {
+        return Optional.ofNullable(version.key()).orElse("").matches(KEY_PREFIX + "[\\da-f-]{36}");
+    }
+}

@@ -1,0 +1,33 @@
+package hypercube.cli;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import hypercube.cli.client.Gateways;
+import hypercube.cli.client.Watcher;
+import hypercube.gateway.Json;
+import java.io.IOException;
+import java.util.Map;
+import org.apache.spark.sql.Row;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@CommandLine.Command(name = "explain", description = "Show a query's grid and estimate. No row moves.")
+final class ExplainCommand extends ClientCommand {
+    @Mixin
+    SqlArgument query;
+
+    @Mixin
+    QueryOptions options;
+
+    @Option(names = "--analyze", description = "Run it too, and set what happened beside the estimate.")
+    boolean analyze;
+
+    @Override
+    void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
+        var arguments = Map.of("sql", query.sql());
+        options.applyTo(gateways);
+        Row answer = gateways.withFailover(gateway -> gateway.call(analyze ? "explain_analyze" : "explain", arguments))
+                .get(0);
+        console.result(Json.read(answer.getString(0), ObjectNode.class), answer.getAs("text"));
+    }
+}

@@ -1,0 +1,38 @@
+package hypercube.cli;
+
+import hypercube.cli.client.Gateways;
+import hypercube.cli.client.Load;
+import hypercube.cli.client.Source;
+import hypercube.cli.client.Watcher;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@CommandLine.Command(name = "load", description = "Load Parquet or CSV files as one atomic version.")
+final class LoadCommand extends ClientCommand {
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "TABLE=PATH",
+            description = "A file or folder on this machine, or a URL that the cluster reads. A table may repeat. "
+                    + "Tables that are not named carry over.")
+    List<String> sources;
+
+    @Option(names = "--append", description = "Add to the tables, rather than replace them.")
+    boolean append;
+
+    @Option(
+            names = "--key",
+            paramLabel = "TEXT",
+            description = "Repeating a load with the same key returns the first one's version.")
+    String key = UUID.randomUUID().toString();
+
+    @Override
+    void run(Console console, Gateways gateways, Watcher watcher) {
+        long version = new Load(sources.stream().map(Source::parse).toList(), append, key).run(gateways, watcher);
+        console.result(
+                Map.of("status", "complete", "version", version, "key", key), "Saved as version " + version + ".");
+    }
+}

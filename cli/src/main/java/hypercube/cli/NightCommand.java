@@ -1,0 +1,105 @@
+package hypercube.cli;
+
+import hypercube.cli.client.Destination;
+import hypercube.cli.client.Gateways;
+import hypercube.cli.client.Watcher;
+import hypercube.cli.night.Assignment;
+import hypercube.cli.night.Night;
+import hypercube.cli.night.Terms;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.Optional;
+import picocli.CommandLine;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
+
+@CommandLine.Command(
+        name = "night",
+        description = {
+            "Run every .sql file below DIR, over one version.",
+            "Run again after an interruption, it keeps the version and does only what is missing."
+        })
+final class NightCommand extends ClientCommand {
+    @Parameters(paramLabel = "DIR", description = "The batch. Each first-level folder is one analyst's.")
+    Path batch;
+
+    @Option(
+            names = "--out",
+            required = true,
+            paramLabel = "DIR",
+            description = "Gets night.json, and the result of a/b.sql in a/b/. "
+                    + "A plain path is on this machine; a URL is written by the cluster.")
+    String out;
+
+    @Option(
+            names = "--deadline",
+            paramLabel = "06:00",
+            converter = TimeOfDay.class,
+            description = "The local time to hold the forecast against. A late night still runs to its end.")
+    LocalTime deadline;
+
+    @Mixin
+    QueryOptions options;
+
+    @Option(names = "--no-share", description = "Let each query scan for itself, rather than share decoded tables.")
+    boolean noShare;
+
+    @Option(
+            names = "--parallel",
+            paramLabel = "N",
+            converter = Positive.Count.class,
+            description = "Queries in flight at once (default: by the cluster's cores).")
+    Integer parallel;
+
+    @Option(
+            names = "--gateways",
+            paramLabel = "N",
+            converter = Positive.Count.class,
+            description = "Spread the queries over N gateways (default: by the cluster's machines).")
+    Integer gatewayCount;
+
+    @Option(
+            names = "--patience",
+            paramLabel = "SECONDS",
+            converter = Positive.Count.class,
+            description =
+                    "Stop with exit code 3 once everything has been refused for this long (default: ${DEFAULT-VALUE}).")
+    int patienceSeconds = Terms.PATIENCE_SECONDS;
+
+    static final class TimeOfDay implements ITypeConverter<LocalTime> {
+        @Override
+        public LocalTime convert(String text) {
+            try {
+                return LocalTime.parse(text, DateTimeFormatter.ofPattern("H:mm[:ss]"));
+            } catch (DateTimeParseException malformed) {
+                throw new TypeConversionException("'" + text + "' is not a time of day, such as 06:00");
+            }
+        }
+    }
+
+    @Override
+    void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
+        var terms = new Terms(
+                Optional.ofNullable(options.version),
+                Optional.ofNullable(deadline),
+                options.pairwise,
+                !noShare,
+                Optional.ofNullable(parallel),
+                Optional.ofNullable(gatewayCount),
+                Duration.ofSeconds(patienceSeconds));
+        var night = new Night(Assignment.allIn(batch), Destination.of(out), terms, gateways, console.progress());
+        options.applyTo(gateways);
+        var summary = night.run();
+        console.result(summary, summary.text());
+        if (summary.error() != null) {
+            throw summary.error().exception();
+        }
+    }
+}

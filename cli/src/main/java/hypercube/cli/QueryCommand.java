@@ -1,0 +1,124 @@
+package hypercube.cli;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import hypercube.cli.client.Destination;
+import hypercube.cli.client.Draft;
+import hypercube.cli.client.Gateways;
+import hypercube.cli.client.LocalFolder;
+import hypercube.cli.client.Preview;
+import hypercube.cli.client.Query;
+import hypercube.cli.client.Watcher;
+import hypercube.cli.terminal.Table;
+import hypercube.gateway.Json;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@CommandLine.Command(name = "query", description = "Run a query. Its estimate is printed before any row moves.")
+final class QueryCommand extends ClientCommand {
+    @Mixin
+    SqlArgument query;
+
+    @Mixin
+    QueryOptions options;
+
+    @Option(
+            names = "--out",
+            paramLabel = "DIR",
+            description = "Gets Parquet files and _report.json, and appears only when complete. "
+                    + "A plain path is on this machine; a URL is written by the cluster.")
+    String out;
+
+    @Option(
+            names = "--repeat",
+            paramLabel = "K",
+            converter = Positive.Count.class,
+            description = "Run K times in one engine, reusing no survey, tile or result.")
+    int repeat = 1;
+
+    @Option(names = "--format", description = "Without --out, print the rows as table (the default), csv or json.")
+    Table.Format format = Table.Format.TABLE;
+
+    @Option(
+            names = "--max-rows",
+            paramLabel = "N",
+            converter = Positive.Count.class,
+            description = "Without --out, print at most N rows (default: 1,000 in a table, and otherwise all).")
+    Optional<Integer> maxRows = Optional.empty();
+
+    private final ArrayNode seconds = JsonNodeFactory.instance.arrayNode();
+
+    @Override
+    void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
+        String sql = query.sql();
+        if (out != null && Destination.of(out) instanceof LocalFolder folder) {
+            Draft.requireAbsent(folder.path());
+        }
+        options.applyTo(gateways);
+        for (int run = 1; run < repeat; run++) {
+            var report = out == null ? preview(sql, gateways, watcher).report() : rehearse(sql, gateways, watcher);
+            if (run == 1 && report.hasNonNull("version")) {
+                gateways.readVersion(report.get("version").asLong());
+            }
+        }
+        if (out == null) {
+            var preview = preview(sql, gateways, watcher);
+            console.result(
+                    preview.report().putPOJO("rows", preview.table().rows()),
+                    preview.table().in(format));
+            console.note(preview.summary());
+        } else {
+            var report = publish(sql, Destination.of(out), gateways, watcher);
+            console.result(report, Preview.summary(report) + " The result is in " + out + ".");
+        }
+    }
+
+    private Preview preview(String sql, Gateways gateways, Watcher watcher) {
+        return gateways.withFailover(gateway -> {
+            var run = Query.of(sql).announced();
+            var stopwatch = stopwatch();
+            var preview = watcher.follow(gateway, run.id(), () -> Preview.of(gateway, run, format, maxRows));
+            stopwatch.accept(preview.report());
+            return preview;
+        });
+    }
+
+    /** A run whose result is written like the last one's, and then thrown away. */
+    private ObjectNode rehearse(String sql, Gateways gateways, Watcher watcher) {
+        return gateways.withFailover(gateway -> {
+            var run = Query.of(sql).announced();
+            var stopwatch = stopwatch();
+            var answer = watcher.follow(gateway, run.id(), () -> gateway.call("run", run.arguments()));
+            gateway.call("release", Map.of("id", run.id()));
+            var report = Json.read(answer.get(0).getAs("report"), ObjectNode.class);
+            stopwatch.accept(report);
+            return report;
+        });
+    }
+
+    private ObjectNode publish(String sql, Destination destination, Gateways gateways, Watcher watcher) {
+        var run = Query.of(sql).announced();
+        var tried = new AtomicBoolean();
+        return gateways.withFailover(gateway -> {
+            // A gateway may have been lost between publishing and saying so.
+            var published = tried.getAndSet(true) ? destination.report(gateways) : Optional.<ObjectNode>empty();
+            return published
+                    .filter(report -> report.path("id").asText().equals(run.id()))
+                    .orElseGet(() ->
+                            watcher.follow(gateway, run.id(), () -> destination.publish(gateway, run, stopwatch())));
+        });
+    }
+
+    /** Starts now, and when it is given a report, puts the times of all runs so far into it. */
+    private Consumer<ObjectNode> stopwatch() {
+        long startedNanos = System.nanoTime();
+        return report -> report.set("seconds", seconds.add((System.nanoTime() - startedNanos) / 1e9));
+    }
+}

@@ -1,0 +1,45 @@
+package hypercube.cli;
+
+import hypercube.cli.client.Gateways;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import picocli.CommandLine.Option;
+
+/** The options that say how queries are run. Each becomes a setting of the session. */
+final class QueryOptions {
+    @Option(names = "--version", paramLabel = "V", description = "The load version to read (default: the latest).")
+    Long version;
+
+    @Option(
+            names = "--workers",
+            paramLabel = "N",
+            converter = Positive.Count.class,
+            description = "Lay the grid out for N separate workers, and run it on whatever cores there are.")
+    Integer workers;
+
+    @Option(names = "--pairwise", description = "Run Spark's own joins instead, for comparison.")
+    boolean pairwise;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A session setting; see docs/settings.md.")
+    Map<String, String> settings = new LinkedHashMap<>();
+
+    void applyTo(Gateways gateways) {
+        settings.forEach((key, value) -> {
+            if (!key.matches("[\\w.]+") || value.contains("`")) {
+                throw new CodedException(ErrorCode.BAD_OPTION, "'%s=%s' is not a setting.".formatted(key, value));
+            }
+            gateways.set(key, value);
+        });
+        if (workers != null) {
+            gateways.set("spark.hypercube.workers", workers);
+        }
+        if (pairwise) {
+            gateways.set("spark.hypercube.enabled", false);
+        }
+        if (version != null) {
+            gateways.readVersion(version);
+        }
+    }
+}

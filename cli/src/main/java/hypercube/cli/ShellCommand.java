@@ -1,0 +1,45 @@
+package hypercube.cli;
+
+import hypercube.cli.client.Gateways;
+import hypercube.cli.client.Watcher;
+import hypercube.cli.shell.Conversation;
+import hypercube.cli.shell.Shell;
+import hypercube.cli.terminal.Table;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Map;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@CommandLine.Command(name = "shell", description = "Type queries, or pipe a script in; .help tells more.")
+final class ShellCommand extends ClientCommand {
+    @Mixin
+    QueryOptions options;
+
+    @Option(names = "--format", description = "Print rows as table (the default), csv or json.")
+    Table.Format format = Table.Format.TABLE;
+
+    @Override
+    void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
+        options.applyTo(gateways);
+        boolean interactive = System.console() != null;
+        var results = new ArrayList<Table>();
+        Conversation.Output output =
+                json && !interactive ? (table, text) -> results.add(table) : (table, text) -> System.out.print(text);
+        var conversation =
+                new Conversation(gateways, watcher, console.progress(), json ? Table.Format.JSON : format, output);
+        var shell = new Shell(conversation, gateways, console.progress());
+        if (interactive) {
+            shell.talk();
+            return;
+        }
+        shell.follow(new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)));
+        if (json) {
+            console.result(Map.of("status", "complete", "results", results), "");
+        }
+    }
+}

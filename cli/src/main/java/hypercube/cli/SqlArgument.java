@@ -1,0 +1,26 @@
+package hypercube.cli;
+
+import hypercube.cli.client.SqlFile;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import picocli.CommandLine.Parameters;
+
+/** A query on the command line. */
+final class SqlArgument {
+    @Parameters(paramLabel = "SQL-OR-FILE", description = "A query, a file that holds one, or - for standard input.")
+    String sqlOrFile;
+
+    String sql() throws IOException {
+        if (sqlOrFile.isBlank()) {
+            throw new CodedException(ErrorCode.BAD_SQL, "The query is empty.");
+        } else if (sqlOrFile.equals("-")) {
+            return new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
+        }
+        boolean namesFile = new File(sqlOrFile).exists() || sqlOrFile.matches("\\S*/\\S*|.*\\.sql");
+        return namesFile ? SqlFile.read(Path.of(sqlOrFile)) : sqlOrFile;
+    }
+}
