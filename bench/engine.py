@@ -1,0 +1,84 @@
+"""The system under test, driven through its command line as a user would."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+LAUNCHER = Path(__file__).resolve().parent.parent / "hypercube"
+QUERIES = Path(__file__).resolve().parent / "queries"
+TABLES = ("transfers", "accounts", "devices")
+
+
+class Engine:
+    def __init__(self, place, work, settings=()):
+        self.place = place
+        self.log = work / "hypercube.log"
+        self.settings = [word for setting in settings for word in ("--set", setting)]
+
+    def start(self, *words):
+        """Starts a command, for `finish` to wait for."""
+        settings = self.settings if words[0] in ("query", "night") else []
+        command = [str(word) for word in (LAUNCHER, *words, *settings, *self.place, "--json")]
+        self.log.parent.mkdir(parents=True, exist_ok=True)
+        with self.log.open("a") as log:
+            print("$", *command, file=log, flush=True)
+            return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log)
+
+    def finish(self, process):
+        output = process.communicate()[0]
+        if process.returncode:
+            error = json.loads(output).get("error") if output else None
+            sys.exit(f"`hypercube {process.args[1]}` ended with {process.returncode}: {error}. See {self.log}.")
+        return json.loads(output)
+
+    def run(self, *words):
+        return self.finish(self.start(*words))
+
+    def load(self, data):
+        return self.run("load", *(f"{table}={data}/{table}" for table in TABLES))["version"]
+
+    def make_once(self, out, *words):
+        """Runs a command whose --out is the same every time, unless that is there already."""
+        process = self.start(*words, "--out", out)
+        answer = json.loads(process.communicate()[0] or "{}")
+        if process.returncode and answer.get("error", {}).get("code") != "OUTPUT_EXISTS":
+            sys.exit(f"Could not make {out}: {answer}. See {self.log}.")
+        return out
+
+
+def local_data(work, transfers, seed):
+    folder = work / f"data-{transfers}-{seed}"
+    if not all((folder / table).exists() for table in TABLES):
+        Engine(["--home", work / "generator"], work).run(
+            "generate", "--transfers", transfers, "--seed", seed, "--out", folder
+        )
+    return folder
+
+
+def data_for(engine, options):
+    if not options.data:
+        return local_data(options.work, options.transfers, options.seed)
+    url = f"{options.data}/data-{options.transfers}-{options.seed}"
+    return engine.make_once(url, "generate", "--transfers", options.transfers, "--seed", options.seed)
+
+
+@contextlib.contextmanager
+def opened(options):
+    """The engine that the options name. A store or cluster that is made here is gone afterwards."""
+    if options.connect or options.home:
+        place = ["--connect", options.connect] if options.connect else ["--home", options.home]
+        yield Engine(place, options.work, options.set)
+        return
+    home = options.work / "home"
+    engine = Engine(["--home", home], options.work, options.set)
+    try:
+        if options.machines:
+            shape = {"--machines": options.machines, "--cores": options.cores, "--memory": options.memory}
+            engine.run("cluster", "up", *(word for pair in shape.items() if pair[1] for word in pair))
+        yield engine
+    finally:
+        engine.run("cluster", "down")
+        shutil.rmtree(home, ignore_errors=True)

@@ -1,0 +1,152 @@
+"""A night's batch, timed from the command's start to its end, against --pairwise and under faults.
+
+With --kill, a machine dies when half of the results are out. That night is also held against one on a cluster that
+lacked a machine from the start.
+"""
+
+import collections
+import json
+import statistics
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import batch
+import engine
+import machine
+
+TODAY = "ts >= TIMESTAMP_NTZ '2026-12-29 00:00:00'"
+
+
+def add_options(parser):
+    parser.add_argument("--queries", type=int, default=200)
+    parser.add_argument("--day-load", action="store_true", help="append the newest day first, and count its time")
+    parser.add_argument("--loads-beside", action="store_true", help="keep loading transfers while the night runs")
+    parser.add_argument("--kill", nargs="+", choices=machine.VICTIMS, default=[], help="whose machine dies halfway")
+    parser.add_argument("--no-calm", action="store_true", help="with --kill, leave out the nights without a kill")
+    parser.add_argument("--unshared", action="store_true", help="also time the night with --no-share")
+    parser.add_argument("--no-pairwise", action="store_true", help="leave Spark's own joins out")
+    parser.add_argument("--pairwise-runs", type=int, help="if fewer than --runs")
+    parser.add_argument("--pairwise-sample", type=int, metavar="N", help="time --pairwise on the first N queries only")
+    parser.add_argument("--pairwise-set", action="append", default=[], metavar="KEY=VALUE", help="to tune Spark")
+    parser.add_argument("--parallel", type=int, help="passed to `night`")
+    parser.add_argument("--gateways", type=int, help="passed to `night`")
+    machine.add_options(parser)
+
+
+Timing = collections.namedtuple("Timing", "seconds rows")
+
+
+def measure(options, record):
+    with engine.opened(options) as system:
+        nights = Nights(system, options, record)
+        ours = {}
+        if not options.no_calm:
+            ours["night"] = nights.time("night")
+        if options.kill and not options.no_calm:
+            absent = machine.choose(system, options, "worker")
+            absent.strike("kill")
+            smaller = nights.time("smaller")
+            absent.revive()
+        for victim in options.kill:
+            ours[victim] = nights.time(f"kill-{victim}", victim=victim)
+            if not options.no_calm:
+                record.ratio(f"time, {victim}'s machine killed / one smaller", ours[victim].seconds, smaller.seconds)
+
+        victim = options.kill[0] if options.kill else None
+        main = ours[victim or "night"]
+        record.figure(f"night of {options.queries} queries: {statistics.median(main.seconds):.1f} s")
+        if options.unshared:
+            record.ratio("time / unshared", main.seconds, nights.time("unshared", "--no-share", victim=victim).seconds)
+        if not options.no_pairwise:
+            compare_with_pairwise(nights, main, victim, options, record)
+
+
+def compare_with_pairwise(nights, ours, victim, options, record):
+    sample = options.pairwise_sample or options.queries
+    tuning = [word for setting in options.pairwise_set for word in ("--set", setting)]
+    theirs = nights.time("pairwise", "--pairwise", *tuning, victim=victim, queries=sample, runs=options.pairwise_runs)
+    label = "--pairwise"
+    if sample != options.queries:
+        label += f" (the first {sample} queries on both sides)"
+        ours = nights.time("sample", victim=victim, queries=sample)
+    record.ratio(f"rows moved / {label}", ours.rows, [max(rows, 1) for rows in theirs.rows])
+    record.ratio(f"speed-up over {label}", theirs.seconds, ours.seconds)
+
+
+class Nights:
+    """Runs nights, each over a load version of its own, so that none finds what another has left in memory."""
+
+    def __init__(self, system, options, record):
+        self.system, self.options, self.record = system, options, record
+        data = engine.data_for(system, options)
+        system.load(data)
+        self.transfers = f"{data}/transfers"
+        if options.day_load or options.loads_beside:
+            self.today = system.make_once(f"{data}-today", "query", f"FROM transfers WHERE {TODAY}")
+        if options.day_load:
+            self.transfers = system.make_once(f"{data}-earlier", "query", f"FROM transfers WHERE NOT {TODAY}")
+
+    def time(self, name, *words, victim=None, queries=None, runs=None):
+        folder = self.record.folder / f"batch-{queries or self.options.queries}"
+        batch.write_batch(folder, queries or self.options.queries, self.options.seed)
+        for option in ("parallel", "gateways"):
+            if getattr(self.options, option):
+                words += (f"--{option}", getattr(self.options, option))
+        numbers = range(runs or self.options.runs)
+        return Timing(*zip(*(self._time_once(f"{name}-{number}", folder, words, victim) for number in numbers)))
+
+    def _time_once(self, name, folder, words, victim):
+        version = self.system.run("load", f"transfers={self.transfers}")["version"]
+        doomed = victim and machine.choose(self.system, self.options, victim)
+        out = self.record.folder / name
+        start = time.monotonic()
+        if self.options.day_load:
+            version = self.system.run("load", "--append", f"transfers={self.today}")["version"]
+        load_seconds = time.monotonic() - start
+
+        process = self.system.start("night", folder, "--out", out, "--version", version, *words)
+        loads, ended = [], threading.Event()
+        with ThreadPoolExecutor() as beside:
+            chores = [beside.submit(self._keep_loading, loads, ended)] if self.options.loads_beside else []
+            chores += [beside.submit(strike_halfway, doomed, out, ended)] if doomed else []
+            try:
+                night = self.system.finish(process)
+                seconds = time.monotonic() - start
+            finally:
+                ended.set()
+        for chore in chores:
+            chore.result()
+        if doomed:
+            doomed.revive()
+
+        for file in folder.rglob("*.sql"):
+            self.record.expect(out / file.relative_to(folder).with_suffix(""), file.read_text())
+        rows = night["shuffled_rows"] + night["other_rows"]
+        reruns = sum(query["attempts"] - 1 for query in night["queries"])
+        overrun = max(run["shuffled_rows"] / max(run["estimated_rows"], 1) for run in runs_of(night))
+        print(
+            f"{name:16} {seconds:7.1f} s (load {load_seconds:.1f}, night.json {night['seconds']:.1f},",
+            f"median {night['completion_seconds_median']:.1f}, p95 {night['completion_seconds_p95']:.1f});",
+            f"{rows / 1e6:,.1f} M rows, at most {overrun:.2f} x an estimate; {reruns} reruns; {len(loads)} loads beside",
+        )
+        return seconds, rows
+
+    def _keep_loading(self, loads, ended):
+        """Each of these doubles the newest day's transfers, so a query that strayed from its version would be wrong."""
+        while not ended.is_set():
+            loads.append(self.system.run("load", "--append", f"transfers={self.today}"))
+
+
+def runs_of(night):
+    return [run for query in night["queries"] for run in query["runs"]]
+
+
+def strike_halfway(doomed, out, ended):
+    while not ended.wait(0.2):
+        night = json.loads((out / "night.json").read_text()) if (out / "night.json").exists() else None
+        if night and 2 * night["complete"] >= len(night["queries"]) > night["complete"]:
+            doomed.strike("kill", statistics.mode(run["gateway"] for run in runs_of(night)))
+            return
+    sys.exit(f"The night in {out} ended before the fault could strike.")
