@@ -39,11 +39,13 @@ public final class ExecutorPool implements Workers {
 
     private final String name;
     private final Duration linger;
+    private final int configuredMachines;
     private final Peers peers;
     private final Moment lastQuery = new Moment();
     private final Moment lastShared = Moment.longAgo();
     private final Moment lastIdle = new Moment();
     private final Moment lastArrival = Moment.longAgo();
+    private final Moment lastPromise = new Moment();
     private final Moment lastWhole = new Moment();
     private final Moment lastWithinShare = new Moment();
     private final Moment lastAsked = new Moment();
@@ -58,7 +60,8 @@ public final class ExecutorPool implements Workers {
     public ExecutorPool(SparkConf conf) {
         name = Setting.NAME.text(conf);
         linger = Setting.LINGER.duration(conf);
-        machines = Setting.MACHINES.count(conf);
+        configuredMachines = Setting.MACHINES.count(conf);
+        machines = configuredMachines;
         peers = new Peers(
                 name,
                 Setting.PEERS
@@ -122,17 +125,18 @@ public final class ExecutorPool implements Workers {
         Claim claim = mine.busy()
                 ? Claim.of(mine, others, machines)
                 : rivals || lastQuery.olderThan(linger) ? new Claim(0, 0) : new Claim(machines, limit);
-        boolean shrinking = mine.held() > claim.share();
-        settled = mine.held() >= Math.max(1, Math.min(claim.share(), machines)) && (mine.busy() || claim.share() > 0)
-                || mine.busy()
-                        && lastArrival.olderThan(ARRIVALS)
-                        && (lastArrival.after(lastIdle) || lastIdle.olderThan(GATHERING));
+        boolean idlePeerHolds = others.stream().anyMatch(other -> !other.busy() && other.held() > 0);
+        lastPromise.markIf(limit < Math.max(1, claim.share()) || idlePeerHolds);
+        settled = mine.held() >= Math.max(1, claim.share())
+                || lastIdle.olderThan(GATHERING)
+                || lastPromise.olderThan(GATHERING)
+                || lastArrival.after(lastPromise) && lastArrival.olderThan(ARRIVALS);
         if (claim.limit() != limit || lastAsked.olderThan(REMINDER)) {
             // A master that has just taken over has forgotten the limit.
             lastAsked.markIf(true);
             limit = master.limit(claim.limit()) ? claim.limit() : limit;
         }
-        shrinkTo(shrinking ? claim.share() : mine.held(), desk);
+        shrinkTo(claim.share(), desk);
     }
 
     private void observe(boolean busy, List<Demand> others) {
@@ -143,7 +147,8 @@ public final class ExecutorPool implements Workers {
 
         List<Demand> all = Stream.concat(Stream.of(mine), others.stream()).toList();
         coresEach = Math.max(1, all.stream().mapToInt(Demand::coresEach).max().orElseThrow());
-        int seen = all.stream().mapToInt(Demand::held).sum();
+        // A peer's word is a moment old, so an executor on the move may be counted twice.
+        int seen = Math.min(all.stream().mapToInt(Demand::held).sum(), Math.max(configuredMachines, held));
         boolean starting = all.stream().anyMatch(one -> one.busy() && one.held() == 0);
         lastWhole.markIf(seen >= machines || seen == 0 || starting);
         if (seen > machines || lastWhole.olderThan(MISSING)) {

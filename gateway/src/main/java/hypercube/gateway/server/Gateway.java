@@ -54,7 +54,15 @@ public final class Gateway {
         }
         ConnectServer.start(spark, desk);
         StatusServer.start(desk, pool::demand);
+        warmUp(SparkSession.active().newSession());
         return spark;
+    }
+
+    /** The first statement takes seconds to load Spark's classes; let it not be a client's that has just failed over. */
+    private static void warmUp(SparkSession session) {
+        session.conf().set(Desk.CALLER, "admin");
+        session.sql("CALL check('SELECT count(*) FROM range(1) a JOIN range(1) b USING (id)')")
+                .collect();
     }
 
     private static SparkConf read(Path file) throws Exception {
