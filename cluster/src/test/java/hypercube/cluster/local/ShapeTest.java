@@ -1,0 +1,26 @@
+package hypercube.cluster.local;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.cluster.layout.ClusterFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class ShapeTest {
+    @Test
+    void aClusterKeepsItsAddressesAndSettingsWhenItGrows() throws IOException {
+        var first = new Shape(Optional.of(3), Map.of("worker.memory", "1g")).clusterFile("");
+        assertEquals(first, new Shape(Optional.empty(), Map.of()).clusterFile(first));
+
+        var small = ClusterFile.parse(first, Path.of("/home"));
+        var grown = ClusterFile.parse(new Shape(Optional.of(5), Map.of()).clusterFile(first), Path.of("/home"));
+        assertEquals(small.machines(), grown.machines().subList(0, 3));
+        assertEquals(small.sizes(), grown.sizes());
+        assertTrue(
+                grown.machines().stream().allMatch(machine -> machine.address().startsWith("127.")));
+    }
+}
