@@ -26,7 +26,11 @@ public final class SparkSettings {
         var settings = common(site)
                 .set("spark.deploy.recoveryMode", "ZOOKEEPER")
                 .set("spark.deploy.zookeeper.url", layout.endpoints(Role.ZOOKEEPER, Port.ZOOKEEPER))
-                .time("spark.deploy.recoveryTimeout", layout.patience().dividedBy(2))
+                .time(
+                        "spark.deploy.recoveryTimeout",
+                        layout.patience()
+                                .dividedBy(4)
+                                .plusMillis(5L * layout.machines().size()))
                 // Losing executors is no reason to give up on their gateway.
                 .set("spark.deploy.maxExecutorRetries", -1)
                 .set("spark.deploy.retainedApplications", 10)
@@ -44,6 +48,7 @@ public final class SparkSettings {
     static Settings gateway(Site site) {
         var layout = site.layout();
         var machine = site.machine();
+        var patience = layout.patience();
         var settings = common(site)
                 .set("spark.master", masterUrl(site))
                 .set("spark.app.name", application(machine))
@@ -58,6 +63,17 @@ public final class SparkSettings {
                 // executor starts two folders below its worker's.
                 .set("spark.executor.memory", layout.sizes().workerMebibytes().orElse(1024) + "m")
                 .set("spark.executor.extraJavaOptions", "@../../" + EXECUTOR_OPTIONS)
+                .time("spark.executor.heartbeatInterval", patience.dividedBy(10))
+                .time(
+                        "spark.storage.blockManagerHeartbeatTimeoutMs",
+                        patience.multipliedBy(12).dividedBy(10))
+                .time(
+                        "spark.shuffle.io.connectionTimeout",
+                        patience.multipliedBy(12).dividedBy(10))
+                .time(
+                        "spark.shuffle.io.connectionCreationTimeout",
+                        patience.multipliedBy(4).dividedBy(10))
+                .time("spark.network.timeout", patience.multipliedBy(3))
                 .set("spark.executor.logs.rolling.strategy", "size")
                 .set("spark.executor.logs.rolling.maxSize", 32 << 20)
                 .set("spark.executor.logs.rolling.maxRetainedFiles", 1)

@@ -80,7 +80,7 @@ public final class ClusterFile {
         }
     }
 
-    /** By default each coordinator has two of the three leading roles, and is the first choice for one of them. */
+    /** By default the gateway that clients try first is apart from NameNodes and masters: its loss needs no election. */
     private Map<Role, List<Machine>> roles() {
         var all = List.copyOf(machines.values());
         var coordinators = entries.take("coordinators", atLeast(3)).orElse(all.subList(0, 3));
@@ -94,7 +94,7 @@ public final class ClusterFile {
                 Role.JOURNAL, coordinators,
                 Role.NAMENODE, namenodes,
                 Role.FAILOVER, namenodes,
-                Role.MASTER, entries.take("masters", atLeast(2)).orElse(coordinators.subList(1, 3)),
+                Role.MASTER, entries.take("masters", atLeast(2)).orElse(coordinators.subList(0, 2)),
                 Role.GATEWAY,
                         entries.take("gateways", atLeast(2)).orElse(List.of(coordinators.get(2), coordinators.get(0))),
                 Role.WORKER, workers,
