@@ -1,7 +1,10 @@
 package hypercube.cluster.config;
 
 import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
 
 /**
  * The installed program.
@@ -23,14 +26,21 @@ public record Build(Path root, Path folder) {
         return folder.resolve("lib");
     }
 
-    public String sparkClassPath() {
-        return lib().resolve("*").toString();
+    String sparkClassPath() throws IOException {
+        return jarsIn(lib());
+    }
+
+    /** In the same order on every machine, as a {@link ClassArchive} needs it. */
+    private static String jarsIn(Path folder) throws IOException {
+        try (var jars = Files.list(folder)) {
+            return jars.map(Path::toString).sorted().collect(Collectors.joining(File.pathSeparator));
+        }
     }
 
     /** This module's own jar comes too, for {@link OwnAddressSockets}. */
-    String hdfsClassPath() {
+    String hdfsClassPath() throws IOException {
         var ours =
                 Build.class.getProtectionDomain().getCodeSource().getLocation().getPath();
-        return folder.resolve("hdfs").resolve("*") + File.pathSeparator + lib().resolve(new File(ours).getName());
+        return jarsIn(folder.resolve("hdfs")) + File.pathSeparator + lib().resolve(new File(ours).getName());
     }
 }

@@ -21,6 +21,10 @@ public record ConfigFolder(Site site, Role role) {
         return path().resolve(role + ".properties");
     }
 
+    Path options() {
+        return path().resolve("jvm.options");
+    }
+
     /** Empty unless the daemon must log in to ZooKeeper. */
     Optional<Path> logins() {
         return site.layout()
@@ -35,6 +39,7 @@ public record ConfigFolder(Site site, Role role) {
         Files.createDirectories(path());
         Files.setPosixFilePermissions(path(), PosixFilePermissions.fromString("rwx------"));
         Files.createDirectories(site.folders().scratch().resolve("tmp"));
+        Files.writeString(options(), new Launch(site, role).optionsFile());
         switch (role) {
             case ZOOKEEPER -> ZooKeeperSettings.of(site).writeProperties(properties());
             case MASTER -> SparkSettings.daemons(site).writeProperties(properties());
@@ -65,8 +70,6 @@ public record ConfigFolder(Site site, Role role) {
         SparkSettings.daemons(site).writeProperties(properties());
         Files.createSymbolicLink(path().resolve("jars"), site.build().lib());
         var work = Files.createDirectories(site.folders().of(Role.WORKER));
-        var quoted = new Launch(site, Role.EXECUTOR)
-                .options().stream().map(option -> '"' + option + '"').toList();
-        Files.write(work.resolve(SparkSettings.EXECUTOR_OPTIONS), quoted);
+        Files.writeString(work.resolve(SparkSettings.EXECUTOR_OPTIONS), new Launch(site, Role.EXECUTOR).optionsFile());
     }
 }

@@ -7,6 +7,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** How the JVM of one role is started. */
 public record Launch(Site site, Role role) {
@@ -28,12 +29,13 @@ public record Launch(Site site, Role role) {
     public ProcessBuilder of(String mainClass, String... arguments) throws IOException {
         var build = site.build();
         var folders = site.folders();
-        var config = new ConfigFolder(site, role).path().toString();
-        var command = new ArrayList<>(
-                List.of(build.java().toString(), "@" + build.root().resolve("jvm.options")));
-        command.addAll(options());
-        var jars = runsOnSpark(role) ? build.sparkClassPath() : build.hdfsClassPath();
-        command.addAll(List.of("-cp", jars + File.pathSeparator + config, mainClass));
+        var config = new ConfigFolder(site, role);
+        var command = new ArrayList<>(List.of(
+                build.java().toString(),
+                "-Dhypercube.build=" + build.folder(),
+                "@" + build.root().resolve("jvm.options"),
+                "@" + config.options(),
+                mainClass));
         command.addAll(List.of(arguments));
 
         Files.createDirectories(folders.log(role).getParent());
@@ -48,8 +50,8 @@ public record Launch(Site site, Role role) {
         environment.put(ROLE_VARIABLE, role.toString());
         environment.put("MALLOC_ARENA_MAX", "2");
         environment.put("JAVA_HOME", System.getProperty("java.home"));
-        environment.put("SPARK_HOME", config);
-        environment.put("SPARK_CONF_DIR", config);
+        environment.put("SPARK_HOME", config.path().toString());
+        environment.put("SPARK_CONF_DIR", config.path().toString());
         environment.put("SPARK_SCALA_VERSION", "2.13");
         environment.put("SPARK_LOCAL_IP", site.machine().address());
         environment.put("SPARK_LOCAL_HOSTNAME", site.machine().address());
@@ -60,7 +62,17 @@ public record Launch(Site site, Role role) {
         return process;
     }
 
-    List<String> options() {
+    /** The JVM's options, as a file that {@code java @FILE} reads. */
+    String optionsFile() throws IOException {
+        var options = options();
+        var build = site.build();
+        var jars = runsOnSpark(role) ? build.sparkClassPath() : build.hdfsClassPath();
+        var config = new ConfigFolder(site, role == Role.EXECUTOR ? Role.WORKER : role).path();
+        options.addAll(List.of("-cp", jars + File.pathSeparator + config));
+        return options.stream().map(option -> '"' + option + "\"\n").collect(Collectors.joining());
+    }
+
+    private List<String> options() {
         var shares = Shares.of(site);
         int heap = shares.heapMebibytes(role);
         var options = new ArrayList<>(List.of(
@@ -68,9 +80,10 @@ public record Launch(Site site, Role role) {
                 "-XX:-UsePerfData",
                 "-Djava.net.preferIPv4Stack=true",
                 "-Djava.io.tmpdir=" + site.folders().scratch().resolve("tmp"),
-                "-Dhypercube.root=" + site.build().root(),
-                "-Dhypercube.build=" + site.build().folder()));
-        if (!runsOnSpark(role)) {
+                "-Dhypercube.root=" + site.build().root()));
+        if (runsOnSpark(role)) {
+            options.add(new ClassArchive(site).option());
+        } else {
             options.add("-D" + OwnAddressSockets.ADDRESS_PROPERTY + "="
                     + site.machine().address());
         }

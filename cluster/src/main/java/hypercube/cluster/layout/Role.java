@@ -24,7 +24,9 @@ public enum Role {
     /** Serves clients. */
     GATEWAY,
     /** Runs one gateway's tasks. Its worker supervises it. */
-    EXECUTOR;
+    EXECUTOR,
+    /** Makes the build's class archive, once, and ends. */
+    ARCHIVER;
 
     @JsonValue
     @Override

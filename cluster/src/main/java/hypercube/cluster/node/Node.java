@@ -1,6 +1,7 @@
 package hypercube.cluster.node;
 
 import hypercube.cluster.config.Build;
+import hypercube.cluster.config.ClassArchive;
 import hypercube.cluster.config.Site;
 import hypercube.cluster.daemon.Daemon;
 import hypercube.cluster.daemon.DataNodeDaemon;
@@ -55,6 +56,11 @@ public final class Node {
             });
             thread.start();
         }
+        try {
+            new ClassArchive(site).ensure();
+        } catch (IOException readOnly) {
+            System.err.println("executors will start more slowly, for want of a class archive: " + readOnly);
+        }
         Thread.currentThread().join();
     }
 
@@ -77,7 +83,7 @@ public final class Node {
             case MASTER -> new MasterDaemon(site, peers);
             case WORKER -> new WorkerDaemon(site, peers);
             case GATEWAY -> new GatewayDaemon(site, peers);
-            case NODE, EXECUTOR -> throw new IllegalArgumentException(role + " is not supervised by a node");
+            case NODE, EXECUTOR, ARCHIVER -> throw new IllegalArgumentException(role + " is not supervised by a node");
         };
     }
 }

@@ -89,7 +89,7 @@ final class NodeServer {
         var health = new EnumMap<Role, Health>(Role.class);
         daemons.forEach((role, supervision) -> health.put(role, supervision.health()));
         var processes = new ArrayList<>(new Processes(site.folders()).list());
-        processes.removeIf(process -> process.role() == Role.NODE);
+        processes.removeIf(process -> process.role() == Role.NODE || process.role() == Role.ARCHIVER);
         processes.add(
                 0,
                 new Running(
