@@ -40,14 +40,18 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        System.exit(run(arguments));
+    }
+
+    static int run(String... arguments) {
         System.setProperty("log4j2.configurationFile", "classpath:hypercube/cli/log4j2.properties");
         LogManager.getLogManager().reset();
         Locale.setDefault(Locale.US);
-        System.exit(new CommandLine(new Main())
+        return new CommandLine(new Main())
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(Main::rejectArguments)
-                .execute(arguments));
+                .execute(arguments);
     }
 
     private static int rejectArguments(ParameterException wrong, String[] arguments) {

@@ -85,7 +85,7 @@ public final class Watcher {
             job.estimate = estimate;
         }
         switch (status.<String>getAs("state")) {
-            case "queued" -> progress.show("waiting for its turn, " + elapsed.toSeconds() + " s");
+            case "queued" -> progress.show("not yet started, " + elapsed.toSeconds() + " s");
             case "running" ->
                 progress.show(
                         status.<Double>getAs("progress"), status.getAs("phase") + ", " + elapsed.toSeconds() + " s");
