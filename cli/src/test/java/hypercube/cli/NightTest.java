@@ -1,0 +1,134 @@
+package hypercube.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nights that lose their client or their gateway. Query n has n rows on version 1, and more on any later one. */
+@Tag("slow")
+class NightTest {
+    private static final int QUERIES = 60;
+
+    private Terminal terminal;
+
+    @BeforeEach
+    void writeBatch(@TempDir Path folder) throws IOException {
+        terminal = new Terminal(folder);
+        var ring = new StringBuilder("src,dst\n");
+        IntStream.range(0, 99).forEach(node -> ring.append(node + "," + (node / 3 * 3 + (node + 1) % 3) + "\n"));
+        terminal.write("edges/ring.csv", ring.toString());
+        for (int number = 0; number < QUERIES; number++) {
+            terminal.write("batch/" + name(number) + ".sql", """
+                    SELECT a.src FROM edges a JOIN edges b ON b.src = a.dst JOIN edges c ON c.src = b.dst
+                    WHERE c.dst = a.src AND a.src < """ + number);
+        }
+    }
+
+    @Test
+    void aKilledNightResumesOnItsVersionAndOneBadQueryStopsNoOther() throws Exception {
+        terminal.write("batch/analyst-0/bad.sql", "SELECT * FROM nowhere");
+        terminal.json("load", "edges=edges");
+        var night = terminal.start("night", "batch", "--out", "out", "--parallel", "2");
+        night.await(() -> published().size() >= 5);
+        night.process().destroyForcibly().waitFor();
+        var before = published();
+        assertTrue(before.size() < QUERIES, "The kill came too late.");
+
+        terminal.json("load", "--append", "edges=edges");
+        var resumed = terminal.run("night", "batch", "--out", "out", "--deadline", "06:00", "--json");
+        assertEquals(terminal.read("out/night.json"), resumed.with(1).json());
+        assertTrue(resumed.err().contains("analyst-0/bad failed:"), resumed.err());
+        assertEquals(QUERIES, resumed.json().get("complete").asInt());
+        assertFalse(terminal.has("out/analyst-0/bad"));
+        assertExact(before);
+
+        terminal.write("batch/analyst-0/bad.sql", "SELECT * FROM edges");
+        assertEquals(
+                "complete",
+                terminal.json("night", "batch", "--out", "out").get("status").asText());
+        assertEquals(
+                99,
+                terminal.read("out/analyst-0/bad/_report.json")
+                        .get("result_rows")
+                        .asLong());
+
+        terminal.write("batch/analyst-0/bad.sql", "SELECT 'another question'");
+        assertTrue(terminal.run("night", "batch", "--out", "out").with(1).err().contains("another text"));
+    }
+
+    @Test
+    void aNightOutlivesAFrozenGateway() throws Exception {
+        try {
+            var cluster = terminal.json("cluster", "up", "--machines", "3", "--cores", "1", "--memory", "1g");
+            var gateways = cluster.get("gateways").get(0).asText() + ","
+                    + cluster.get("gateways").get(1).asText();
+            terminal.json("load", "edges=edges", "--connect", gateways);
+
+            var night = terminal.start("night", "batch", "--out", "out", "--connect", gateways, "--json");
+            night.await(() ->
+                    !published().isEmpty() && terminal.read("out/night.json").findValue("gateway") != null);
+            var first = terminal.read("out/night.json").findValue("gateway").asText();
+            var frozen = gatewayAt(first, cluster).get("pid").asText();
+            terminal.startProgram(List.of("kill", "-STOP", frozen)).end().with(0);
+            var before = published();
+            terminal.json("load", "--append", "edges=edges", "--connect", gateways);
+
+            var summary = night.end().with(0).json();
+            assertTrue(summary.findValuesAsText("code").contains("GATEWAY_UNAVAILABLE"), "The freeze came too late.");
+            assertNotEquals(
+                    1, summary.findValuesAsText("gateway").stream().distinct().count());
+            assertExact(before);
+
+            var onCluster = new String[] {"night", "batch/analyst-1", "--out", "hdfs://hypercube/nights/1"};
+            var written = terminal.json(onCluster);
+            assertEquals(written.get("queries"), terminal.json(onCluster).get("queries"));
+        } finally {
+            terminal.json("cluster", "down");
+        }
+    }
+
+    private void assertExact(Map<String, JsonNode> publishedEarlier) throws IOException {
+        var reports = published();
+        for (int number = 0; number < QUERIES; number++) {
+            assertEquals(1, reports.get(name(number)).get("version").asLong());
+            assertEquals(number, reports.get(name(number)).get("result_rows").asLong());
+        }
+        publishedEarlier.forEach((name, report) -> assertEquals(report, reports.get(name), "Published twice."));
+    }
+
+    private Map<String, JsonNode> published() throws IOException {
+        var reports = new HashMap<String, JsonNode>();
+        for (int number = 0; number < QUERIES; number++) {
+            if (terminal.has("out/" + name(number))) {
+                reports.put(name(number), terminal.read("out/" + name(number) + "/_report.json"));
+            }
+        }
+        return reports;
+    }
+
+    private static JsonNode gatewayAt(String address, JsonNode cluster) {
+        return StreamSupport.stream(cluster.get("processes").spliterator(), false)
+                .filter(process -> process.get("role").asText().equals("gateway"))
+                .filter(process -> address.startsWith(process.get("address").asText() + ":"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static String name(int number) {
+        return "analyst-" + number / 5 + "/" + number;
+    }
+}
