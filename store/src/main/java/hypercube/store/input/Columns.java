@@ -56,7 +56,7 @@ public record Columns(String owner, StructType schema) {
 
     /** The type of the column of this name; a string if there is none. */
     DataType typeOf(String name) {
-        StructField field = byName(owner, schema).get(name.toLowerCase(Locale.ROOT));
+        StructField field = byName(owner, schema).get(key(name));
         return field == null ? DataTypes.StringType : field.dataType();
     }
 
@@ -65,6 +65,10 @@ public record Columns(String owner, StructType schema) {
         return rows.select(Arrays.stream(schema.fieldNames())
                 .map(name -> named(name).as(name, Metadata.empty()))
                 .toArray(Column[]::new));
+    }
+
+    static String key(String name) {
+        return name.toLowerCase(Locale.ROOT);
     }
 
     static Column named(String name) {
@@ -80,7 +84,7 @@ public record Columns(String owner, StructType schema) {
     private static Map<String, StructField> byName(String owner, StructType schema) {
         Map<String, StructField> fields = new LinkedHashMap<>();
         for (StructField field : schema.fields()) {
-            if (fields.put(field.name().toLowerCase(Locale.ROOT), field) != null) {
+            if (fields.put(key(field.name()), field) != null) {
                 throw new CodedException(
                         ErrorCode.UNSUPPORTED_INPUT, "%s has two columns named %s.".formatted(owner, field.name()));
             }

@@ -31,8 +31,12 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.io.compress.CompressionCodec;
 import org.apache.hadoop.io.compress.CompressionCodecFactory;
 
-/** A file of UTF-8 text after RFC 4180, with a header. An empty field is NULL, and {@code ""} is an empty string. */
-record CsvFile(String path) implements Serializable {
+/**
+ * A file of UTF-8 text after RFC 4180, with a header. An empty field is NULL, and {@code ""} is an empty string.
+ *
+ * @param partition the name and value of each column that its folders give
+ */
+record CsvFile(String path, List<String[]> partition) implements Serializable {
     private static final long PIECE_BYTES = 8 << 20;
 
     /** Whole records, which one task can read and still know their line numbers. */

@@ -32,6 +32,8 @@ final class CsvValue {
     private static final Pattern MOMENT = Pattern.compile("(\\d{4})-(\\d\\d)-(\\d\\d)"
             + "(?:[T ](\\d\\d):(\\d\\d)(?::(\\d\\d)(?:\\.(\\d{1,6})0*)?)?(Z|[-+]\\d\\d(?::?\\d\\d)?)?)?");
 
+    private static final Pattern ALWAYS_EXACT = Pattern.compile("-?[0-9.]{1,15}");
+
     static final Object MISFIT = new Object();
 
     private CsvValue() {}
@@ -63,7 +65,8 @@ final class CsvValue {
         } else if (type instanceof DecimalType decimal) {
             return decimal(text, decimal);
         } else if (type instanceof DoubleType) {
-            return exactly(text, Double.valueOf(spelledForJava(text)));
+            Double number = Double.valueOf(spelledForJava(text));
+            return ALWAYS_EXACT.matcher(text).matches() ? number : exactly(text, number);
         } else if (type instanceof FloatType) {
             return exactly(text, Float.valueOf(spelledForJava(text)));
         } else if (type instanceof BooleanType) {

@@ -34,7 +34,7 @@ public record Input(Dataset<Row> rows, long bytes) {
                 ? listings.stream()
                         .map(listing -> ParquetInput.read(spark, listing, hadoop))
                         .toList()
-                : List.of(CsvInput.read(spark, csv, table, hadoop));
+                : List.of(CsvInput.read(spark, listings, table, hadoop));
 
         Columns columns =
                 table.orElseGet(() -> new Columns(paths.get(0), parts.get(0).schema()));

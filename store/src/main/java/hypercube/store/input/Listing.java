@@ -1,5 +1,7 @@
 package hypercube.store.input;
 
+import static org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName;
+
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.FileNotFoundException;
@@ -13,6 +15,7 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.UnsupportedFileSystemException;
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
 
 /**
  * The files that a path stands for: itself, those that its wildcards match, or all below it whose names start with
@@ -61,7 +64,23 @@ record Listing(Optional<Path> folder, List<FileStatus> files) {
         }
     }
 
-    static boolean visible(Path path) {
+    /** The {@code column=value} subfolders on the way to a file, each as its two parts. A value may be null. */
+    List<String[]> partitionOf(FileStatus file) {
+        List<String[]> columns = new ArrayList<>();
+        int top = folder.map(Path::depth).orElse(Integer.MAX_VALUE);
+        for (Path parent = file.getPath().getParent();
+                parent != null && parent.depth() > top;
+                parent = parent.getParent()) {
+            String[] parts = parent.getName().split("=", 2);
+            if (parts.length == 2) {
+                boolean isNull = parts[1].equals(ExternalCatalogUtils.DEFAULT_PARTITION_NAME());
+                columns.add(0, new String[] {unescapePathName(parts[0]), isNull ? null : unescapePathName(parts[1])});
+            }
+        }
+        return columns;
+    }
+
+    private static boolean visible(Path path) {
         String name = path.getName();
         return !name.startsWith(".") && (!name.startsWith("_") || name.contains("="));
     }

@@ -8,6 +8,7 @@ import static org.apache.spark.sql.functions.when;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import hypercube.store.table.ReaderSettings;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -59,7 +60,7 @@ final class ParquetInput {
         DataFrameReader reader = spark.read()
                 .schema(first.columns.schema())
                 .option("__globPaths__", false)
-                .option("parquet.page.verify-checksum.enabled", true);
+                .options(ReaderSettings.STRICT);
         listing.folder().ifPresent(folder -> reader.option("basePath", folder.toString()));
         Dataset<Row> rows = reader.parquet(
                 listing.files().stream().map(file -> file.getPath().toString()).toArray(String[]::new));
