@@ -41,8 +41,6 @@ record Loader(Disk disk, History history, Leases leases, Holds holds, Snapshots 
     private static final Map<String, String> SETTINGS = Map.of(
             "spark.sql.caseSensitive", "false",
             "spark.sql.session.timeZone", "UTC",
-            "spark.sql.files.ignoreCorruptFiles", "false",
-            "spark.sql.files.ignoreMissingFiles", "false",
             "spark.sql.legacy.parquet.nanosAsLong", "true",
             "spark.sql.parquet.outputTimestampType", "TIMESTAMP_MICROS",
             "spark.sql.parquet.datetimeRebaseModeInWrite", "CORRECTED",

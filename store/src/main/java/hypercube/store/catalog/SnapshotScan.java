@@ -1,12 +1,13 @@
 package hypercube.store.catalog;
 
+import hypercube.store.table.Contents;
+import hypercube.store.table.ReaderSettings;
 import hypercube.store.table.Snapshots;
 import hypercube.store.table.Splits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -42,14 +43,10 @@ import scala.collection.immutable.Map$;
  * Reads a snapshot: Iceberg's metadata says which files, so nothing is listed, and Spark's own vectorised Parquet reader
  * decodes them.
  *
- * @param hints filters by which the reader may skip pages; Spark tests the rows again
+ * @param hints filters by which the reader may skip files and pages; Spark tests the rows again
  */
 record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hints)
         implements Scan, Batch, SupportsReportStatistics {
-    /** No session setting may turn a lost or damaged file into a smaller answer. */
-    private static final CaseInsensitiveStringMap STRICT =
-            new CaseInsensitiveStringMap(Map.of("ignoreMissingFiles", "false", "ignoreCorruptFiles", "false"));
-
     static final class Builder implements SupportsPushDownRequiredColumns, SupportsPushDownFilters {
         private final SnapshotTable table;
         private StructType columns;
@@ -95,7 +92,7 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
 
     @Override
     public Statistics estimateStatistics() {
-        long rows = table.snapshot().rows();
+        long rows = files().stream().mapToLong(Contents.File::rows).sum();
         return new Size(OptionalLong.of(rows * Math.max(1, readSchema.defaultSize())), OptionalLong.of(rows));
     }
 
@@ -112,10 +109,16 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
     @Override
     public InputPartition[] planInputPartitions() {
         int cores = SparkSession.active().sparkContext().defaultParallelism();
-        var tasks = Splits.of(table.contents().files(), cores, SQLConf.get().filesMaxPartitionBytes());
+        var tasks = Splits.of(files(), cores, SQLConf.get().filesMaxPartitionBytes());
         InputPartition[] partitions = new InputPartition[tasks.size()];
         Arrays.setAll(partitions, index -> table.store().onDisk(() -> partition(index, tasks.get(index))));
         return partitions;
+    }
+
+    private List<Contents.File> files() {
+        return table.contents().files().stream()
+                .filter(file -> hints.stream().allMatch(file.bounds()::mayPass))
+                .toList();
     }
 
     private FilePartition partition(int index, List<Splits.Range> ranges) throws IOException {
@@ -139,7 +142,7 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
     public PartitionReaderFactory createReaderFactory() {
         SparkSession spark = SparkSession.active();
         Configuration hadoop = spark.sessionState().newHadoopConf();
-        hadoop.setBoolean("parquet.page.verify-checksum.enabled", true);
+        ReaderSettings.STRICT.forEach(hadoop::set);
         // Only the reader is borrowed from this scan, so it needs no index of files.
         return new ParquetScan(
                         spark,
@@ -149,7 +152,7 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
                         readSchema,
                         new StructType(),
                         hints.toArray(Filter[]::new),
-                        STRICT,
+                        new CaseInsensitiveStringMap(ReaderSettings.STRICT),
                         Option.<Aggregation>empty(),
                         List$.MODULE$.empty(),
                         List$.MODULE$.empty(),

@@ -13,7 +13,8 @@ public record Contents(StructType schema, List<File> files) {
      * @param name relative to the store's folder
      * @param rowGroups the offset of each row group: the places where a scan can be split
      */
-    public record File(String name, long rows, long bytes, List<Long> rowGroups) implements Serializable {}
+    public record File(String name, long rows, long bytes, List<Long> rowGroups, Bounds bounds)
+            implements Serializable {}
 
     public long rows() {
         return files.stream().mapToLong(File::rows).sum();

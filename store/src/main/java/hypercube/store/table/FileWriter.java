@@ -9,6 +9,7 @@ import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.mapreduce.Job;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.api.WriteSupport;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
@@ -25,6 +26,7 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetUtils;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetWriteSupport;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.SerializableConfiguration;
 import scala.collection.immutable.Map$;
 
@@ -32,7 +34,8 @@ import scala.collection.immutable.Map$;
  * The task that writes one partition of a load as synced Parquet files. Every attempt picks new names, and only the
  * attempt that Spark accepts reports its files, so there is nothing to commit or rename.
  */
-public record FileWriter(Broadcast<SerializableConfiguration> hadoop, String root, String folder, int rowGroupRows)
+public record FileWriter(
+        Broadcast<SerializableConfiguration> hadoop, String root, String folder, StructType schema, int rowGroupRows)
         implements FlatMapFunction<Iterator<InternalRow>, Contents.File> {
     /** Within one HDFS block, so that a whole file is on each machine that has its start. */
     private static final long FILE_BYTES = 120 << 20;
@@ -50,7 +53,7 @@ public record FileWriter(Broadcast<SerializableConfiguration> hadoop, String roo
         List<Contents.File> files = rows.queryExecution()
                 .toRdd()
                 .toJavaRDD()
-                .mapPartitions(new FileWriter(hadoop, disk.root().toString(), folder, rowGroupRows))
+                .mapPartitions(new FileWriter(hadoop, disk.root().toString(), folder, rows.schema(), rowGroupRows))
                 .collect();
         return new Contents(rows.schema(), List.copyOf(files));
     }
@@ -76,9 +79,12 @@ public record FileWriter(Broadcast<SerializableConfiguration> hadoop, String roo
         try (FSDataOutputStream out = new FSDataOutputStream(disk.create(name), null)) {
             ParquetWriter<InternalRow> writer = new Builder(new Target(out))
                     .withConf(configuration)
-                    .withCompressionCodec(CompressionCodecName.SNAPPY)
+                    .withCompressionCodec(CompressionCodecName.fromConf(configuration.get("hypercube.codec", "snappy")))
+                    .withDictionaryEncoding(configuration.getBoolean("hypercube.dictionary", true))
+                    .withWriterVersion(WriterVersion.fromString(configuration.get("hypercube.pages", "v1")))
+                    .withPageRowCountLimit(configuration.getInt("hypercube.pageRows", 20_000))
                     .withRowGroupSize(ROW_GROUP_BYTES)
-                    .withRowGroupRowCountLimit(rowGroupRows)
+                    .withRowGroupRowCountLimit(configuration.getInt("hypercube.rowGroupRows", rowGroupRows))
                     .build();
             long count = 0;
             try (writer) {
@@ -86,10 +92,10 @@ public record FileWriter(Broadcast<SerializableConfiguration> hadoop, String roo
                     writer.write(rows.next());
                 } while ((++count % 1024 != 0 || writer.getDataSize() < FILE_BYTES) && rows.hasNext());
             }
-            List<Long> rowGroups = writer.getFooter().getBlocks().stream()
-                    .map(BlockMetaData::getStartingPos)
-                    .toList();
-            return new Contents.File(name, count, out.getPos(), rowGroups);
+            List<BlockMetaData> rowGroups = writer.getFooter().getBlocks();
+            List<Long> starts =
+                    rowGroups.stream().map(BlockMetaData::getStartingPos).toList();
+            return new Contents.File(name, count, out.getPos(), starts, Bounds.of(rowGroups, schema));
         }
     }
 

@@ -76,7 +76,7 @@ public final class Snapshots {
                         NameMappingParser.toJson(MappingUtil.create(iceberg.schema())))
                 .commit();
         AppendFiles append = iceberg.newFastAppend();
-        table.files().forEach(file -> append.appendFile(dataFile(file)));
+        table.files().forEach(file -> append.appendFile(dataFile(file, iceberg.schema())));
         try {
             append.commit();
         } catch (UncheckedIOException failure) {
@@ -130,7 +130,7 @@ public final class Snapshots {
             for (ManifestFile manifest : metadata.currentSnapshot().dataManifests(io)) {
                 metadataFiles.add(DiskFileIO.nameOf(manifest.path()));
                 try (var entries = ManifestFiles.read(manifest, io, metadata.specsById())) {
-                    entries.forEach(entry -> files.add(file(entry)));
+                    entries.forEach(entry -> files.add(file(entry, metadata.schema())));
                 }
             }
             Contents table = new Contents((StructType) DataType.fromJson(metadata.property(SPARK_SCHEMA, "")), files);
@@ -148,21 +148,22 @@ public final class Snapshots {
         }
     }
 
-    private DataFile dataFile(Contents.File file) {
+    private DataFile dataFile(Contents.File file, Schema schema) {
         return DataFiles.builder(PartitionSpec.unpartitioned())
                 .withPath(pathOf(file).toString())
                 .withFormat(FileFormat.PARQUET)
-                .withRecordCount(file.rows())
+                .withMetrics(file.bounds().toIceberg(file.rows(), schema))
                 .withFileSizeInBytes(file.bytes())
                 .withSplitOffsets(file.rowGroups())
                 .build();
     }
 
-    private static Contents.File file(DataFile entry) {
+    private static Contents.File file(DataFile entry, Schema schema) {
         return new Contents.File(
                 DiskFileIO.nameOf(entry.location()),
                 entry.recordCount(),
                 entry.fileSizeInBytes(),
-                List.copyOf(entry.splitOffsets()));
+                List.copyOf(entry.splitOffsets()),
+                Bounds.of(entry, schema));
     }
 }
