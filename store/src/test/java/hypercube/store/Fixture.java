@@ -6,8 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.catalog.OneVersionExtension;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.disk.Disk;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import hypercube.store.version.Snapshot;
 import hypercube.store.version.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,13 +18,15 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.function.Executable;
 
 /** A store, a session that queries it, and a folder for the files to load. */
-record Fixture(Path folder, Store store, SparkSession spark) {
+record Fixture(Path folder, Disk disk, Store store, SparkSession spark) {
     static final SparkSession SPARK = SparkSession.builder()
             .master("local[2]")
             .config("spark.ui.enabled", false)
@@ -38,7 +42,11 @@ record Fixture(Path folder, Store store, SparkSession spark) {
     static Fixture at(String root, Path folder) {
         SparkSession spark = SPARK.newSession();
         VersionCatalog.settings(root, VersionCatalog.class).forEach(spark.conf()::set);
-        return new Fixture(folder, VersionCatalog.of(spark).store(), spark);
+        return new Fixture(
+                folder,
+                Disk.at(root, SPARK.sparkContext().hadoopConfiguration()),
+                VersionCatalog.of(spark).store(),
+                spark);
     }
 
     /** @param sources each TABLE=PATH */
@@ -87,6 +95,28 @@ record Fixture(Path folder, Store store, SparkSession spark) {
                 .map(Row::toString)
                 .sorted()
                 .toList();
+    }
+
+    Set<String> dataFiles() {
+        return store.onDisk(() -> {
+            Set<String> files = new TreeSet<>();
+            for (Disk.Entry load : disk.list("data")) {
+                disk.list("data/" + load.name()).forEach(file -> files.add("data/" + load.name() + "/" + file.name()));
+            }
+            return files;
+        });
+    }
+
+    /** Checks that the store holds the files of its readable versions, and no others. */
+    void assertTidy() throws IOException {
+        Set<String> needed = new TreeSet<>();
+        for (Version version : store.versions()) {
+            for (Snapshot snapshot : version.tables().values()) {
+                needed.addAll(store.snapshots().filesOf(snapshot));
+            }
+        }
+        assertEquals(needed, dataFiles());
+        assertEquals(List.of(), disk.list("drafts"));
     }
 
     List<Long> numbers() {

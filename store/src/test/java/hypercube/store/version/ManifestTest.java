@@ -1,0 +1,73 @@
+package hypercube.store.version;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.code_intelligence.jazzer.Jazzer;
+import hypercube.store.Jvm;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+public class ManifestTest {
+    private static final Version VERSION = new Version(
+            7,
+            "load",
+            Instant.ofEpochMilli(1_800_000_000_000L),
+            Optional.of("day \"1\"\n"),
+            new TreeMap<>(Map.of("transfers", new Snapshot("data/load/1.metadata.json", 6_000_000_000L))));
+
+    @Test
+    void everyFlippedBitAndEveryTruncationIsNoticed() throws IOException {
+        byte[] bytes = Manifest.encode(VERSION);
+        assertEquals(Optional.of(VERSION), Manifest.decode(bytes));
+        for (int bit = 0; bit < 8 * bytes.length; bit++) {
+            byte[] flipped = bytes.clone();
+            flipped[bit / 8] ^= (byte) (1 << bit % 8);
+            assertEquals(Optional.empty(), Manifest.decode(flipped));
+            assertEquals(Optional.empty(), Manifest.decode(Arrays.copyOf(bytes, bit / 8)));
+        }
+    }
+
+    /** Coverage-guided; {@code -Dinputs=1000000} for a long run. */
+    @Test
+    @Tag("slow")
+    void fuzzingFindsNoCrash(@TempDir Path corpus) throws Exception {
+        String manifest = new String(Manifest.encode(VERSION), UTF_8);
+        Files.writeString(corpus.resolve("seed"), manifest.substring(manifest.indexOf('{')));
+        int inputs = Integer.getInteger("inputs", 50_000);
+        Process fuzzer = Jvm.running(
+                        Jazzer.class,
+                        "--target_class=" + ManifestTest.class.getName(),
+                        "--instrumentation_includes=hypercube.**:com.fasterxml.jackson.**",
+                        "-seed=1",
+                        "-rss_limit_mb=0", // It would count the memory of the parent process; -Xmx bounds the heap.
+                        "-runs=" + inputs,
+                        corpus.toString())
+                .directory(Path.of("target").toFile())
+                .start();
+        String log = new String(fuzzer.getInputStream().readAllBytes(), UTF_8);
+        String end = log.substring(Math.max(0, log.length() - 4000));
+        assertEquals(0, fuzzer.waitFor(), end);
+        assertTrue(log.contains("Done " + inputs + " runs"), end);
+        log.lines().filter(line -> line.contains("DONE")).forEach(System.out::println);
+    }
+
+    /** The input is also given a right checksum, or no mutation would reach the parser. */
+    public static void fuzzerTestOneInput(byte[] input) throws IOException {
+        Manifest.decode(input);
+        Optional<Version> decoded = Manifest.decode(Manifest.seal(input));
+        if (decoded.isPresent()) {
+            assertEquals(decoded, Manifest.decode(Manifest.encode(decoded.get())));
+        }
+    }
+}
