@@ -23,6 +23,7 @@ import hypercube.store.version.Version;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +47,9 @@ record Loader(Disk disk, History history, Leases leases, Holds holds, Snapshots 
             "spark.sql.parquet.datetimeRebaseModeInWrite", "CORRECTED",
             "spark.sql.parquet.fieldId.write.enabled", "false",
             "spark.sql.parquet.writeLegacyFormat", "false");
+
+    /** A table's next snapshot depends on nothing else in the version before, so it can survive a lost race. */
+    private record Change(String table, Optional<Snapshot> appendedTo) {}
 
     Version load(SparkSession caller, Load load) throws IOException {
         Optional<Version> repeated = repeated(load);
@@ -79,7 +83,9 @@ record Loader(Disk disk, History history, Leases leases, Holds holds, Snapshots 
         Map<String, Input> inputs = new TreeMap<>();
         try (Hold latest = holds.holdLatest().orElse(null)) {
             for (String table : paths.keySet()) {
-                Optional<Columns> columns = appendedTo(load, table, latest).map(old -> columnsOf(table, old));
+                Optional<Snapshot> old = appendedTo(load, table, latest);
+                Optional<Columns> columns =
+                        old.isPresent() ? Optional.of(columnsOf(table, old.get())) : Optional.empty();
                 inputs.put(table, Input.read(spark, paths.get(table), columns));
             }
         }
@@ -87,6 +93,7 @@ record Loader(Disk disk, History history, Leases leases, Holds holds, Snapshots 
     }
 
     private Version publish(Load load, Map<String, Contents> written, Draft draft) throws IOException {
+        Map<Change, Snapshot> built = new HashMap<>();
         for (int lost = 0; lost < MOST_RACES_LOST; lost++) {
             try (Hold base = holds.holdLatest().orElse(null)) {
                 Optional<Version> repeated = repeated(load);
@@ -96,14 +103,11 @@ record Loader(Disk disk, History history, Leases leases, Holds holds, Snapshots 
                 SortedMap<String, Snapshot> tables =
                         new TreeMap<>(base == null ? Map.of() : base.version().tables());
                 for (String table : written.keySet()) {
-                    Contents contents = written.get(table);
-                    Optional<Contents> old = appendedTo(load, table, base);
-                    if (old.isPresent()) {
-                        // A rival may have replaced the table since the input was checked.
-                        columnsOf(table, old.get()).requireIn(new Columns("the appended files", contents.schema()));
-                        contents = old.get().followedBy(contents);
+                    Change change = new Change(table, appendedTo(load, table, base));
+                    if (!built.containsKey(change)) {
+                        built.put(change, snapshots.write(draft.folder(), apply(change, written.get(table))));
                     }
-                    tables.put(table, snapshots.write(draft.folder(), contents));
+                    tables.put(table, built.get(change));
                 }
                 long number = base == null ? 1 : base.version().number() + 1;
                 Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
@@ -120,17 +124,23 @@ record Loader(Disk disk, History history, Leases leases, Holds holds, Snapshots 
         return load.key().isPresent() ? history.withKey(load.key().get()) : Optional.empty();
     }
 
-    /** @param base null before the first version */
-    private Optional<Contents> appendedTo(Load load, String table, Hold base) throws IOException {
-        if (load.mode() == Load.Mode.REPLACE
-                || base == null
-                || !base.version().tables().containsKey(table)) {
-            return Optional.empty();
+    private Contents apply(Change change, Contents written) throws IOException {
+        if (change.appendedTo.isEmpty()) {
+            return written;
         }
-        return Optional.of(snapshots.read(base.version().tables().get(table)));
+        // A rival may have replaced the table since the input was checked.
+        columnsOf(change.table, change.appendedTo.get()).requireIn(new Columns("the appended files", written.schema()));
+        return snapshots.read(change.appendedTo.get()).followedBy(written);
     }
 
-    private static Columns columnsOf(String table, Contents contents) {
-        return new Columns("the table " + table, contents.schema());
+    private Columns columnsOf(String table, Snapshot snapshot) throws IOException {
+        return new Columns("the table " + table, snapshots.read(snapshot).schema());
+    }
+
+    /** @param base null before the first version */
+    private static Optional<Snapshot> appendedTo(Load load, String table, Hold base) {
+        return Optional.ofNullable(base)
+                .filter(hold -> load.mode() == Load.Mode.APPEND)
+                .map(hold -> hold.version().tables().get(table));
     }
 }
