@@ -22,10 +22,14 @@ import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.types.PhysicalDataType;
+import org.apache.spark.sql.catalyst.types.PhysicalLongType;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetUtils;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetWriteSupport;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.SerializableConfiguration;
 import scala.collection.immutable.Map$;
@@ -77,15 +81,7 @@ public record FileWriter(
             throws IOException {
         String name = folder + "/" + UUID.randomUUID() + ".parquet";
         try (FSDataOutputStream out = new FSDataOutputStream(disk.create(name), null)) {
-            ParquetWriter<InternalRow> writer = new Builder(new Target(out))
-                    .withConf(configuration)
-                    .withCompressionCodec(CompressionCodecName.fromConf(configuration.get("hypercube.codec", "snappy")))
-                    .withDictionaryEncoding(configuration.getBoolean("hypercube.dictionary", true))
-                    .withWriterVersion(WriterVersion.fromString(configuration.get("hypercube.pages", "v1")))
-                    .withPageRowCountLimit(configuration.getInt("hypercube.pageRows", 20_000))
-                    .withRowGroupSize(ROW_GROUP_BYTES)
-                    .withRowGroupRowCountLimit(configuration.getInt("hypercube.rowGroupRows", rowGroupRows))
-                    .build();
+            ParquetWriter<InternalRow> writer = open(out, configuration);
             long count = 0;
             try (writer) {
                 do {
@@ -97,6 +93,23 @@ public record FileWriter(
                     rowGroups.stream().map(BlockMetaData::getStartingPos).toList();
             return new Contents.File(name, count, out.getPos(), starts, Bounds.of(rowGroups, schema));
         }
+    }
+
+    /** Keys and times seldom repeat: a dictionary for them would be built only to be dropped, and deltas pack them. */
+    private ParquetWriter<InternalRow> open(FSDataOutputStream out, Configuration configuration) throws IOException {
+        Builder builder = new Builder(new Target(out))
+                .withConf(configuration)
+                .withCompressionCodec(CompressionCodecName.SNAPPY)
+                .withWriterVersion(WriterVersion.PARQUET_2_0)
+                .withRowGroupSize(ROW_GROUP_BYTES)
+                .withRowGroupRowCountLimit(rowGroupRows);
+        for (StructField column : schema.fields()) {
+            if (PhysicalDataType.apply(column.dataType()) instanceof PhysicalLongType
+                    || DecimalType.is64BitDecimalType(column.dataType())) {
+                builder.withDictionaryEncoding(column.name(), false);
+            }
+        }
+        return builder.build();
     }
 
     /** Parquet's view of the stream. Closing it stays with us, so that a failed sync cannot go unnoticed. */
@@ -141,6 +154,7 @@ public record FileWriter(
         }
 
         @Override
+        @SuppressWarnings("deprecation")
         protected WriteSupport<InternalRow> getWriteSupport(Configuration configuration) {
             return new ParquetWriteSupport();
         }

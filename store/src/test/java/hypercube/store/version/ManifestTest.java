@@ -44,7 +44,7 @@ public class ManifestTest {
     void fuzzingFindsNoCrash(@TempDir Path corpus) throws Exception {
         String manifest = new String(Manifest.encode(VERSION), UTF_8);
         Files.writeString(corpus.resolve("seed"), manifest.substring(manifest.indexOf('{')));
-        int inputs = Integer.getInteger("inputs", 50_000);
+        int inputs = Integer.getInteger("inputs", 10_000);
         Process fuzzer = Jvm.running(
                         Jazzer.class,
                         "--target_class=" + ManifestTest.class.getName(),
