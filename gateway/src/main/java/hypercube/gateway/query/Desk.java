@@ -12,6 +12,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -84,8 +85,10 @@ public final class Desk {
         return new Path(store.contains(":") ? new Path(store) : new Path(new File(store).toURI()), name);
     }
 
+    /** A session that an admitted query has opened for its own work, as a load does, acts for that query's user. */
     public User caller(SparkSession session) {
-        String name = session.sessionState().conf().getConfString(CALLER, "");
+        String working = Objects.toString(session.sparkContext().getLocalProperty(CALLER), "");
+        String name = session.sessionState().conf().getConfString(CALLER, working);
         if (users.isEmpty()) {
             return User.operator(name.matches("\\w[\\w.@-]*") ? name : System.getProperty("user.name"));
         }

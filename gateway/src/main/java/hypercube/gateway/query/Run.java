@@ -76,6 +76,7 @@ public final class Run {
         desk.audit().started(query);
         spark.setJobGroup(jobGroup, request.group() + ": " + request.text(), true);
         spark.setLocalProperty(POOL, "share-" + pool);
+        spark.setLocalProperty(Desk.CALLER, request.user().name());
         watch = Hypercube.watch(session, query::estimated);
         query.start(watch);
         query.stopped()
@@ -133,6 +134,7 @@ public final class Run {
                 watch.close();
                 spark.clearJobGroup();
                 spark.setLocalProperty(POOL, null);
+                spark.setLocalProperty(Desk.CALLER, null);
             }
             query.end(outcome);
         } finally {
