@@ -16,6 +16,8 @@ import java.util.Map;
 
 /** A gateway. Like a {@link WorkerDaemon}, it is of no use unless the leading master knows it. */
 public final class GatewayDaemon implements Daemon {
+    private static final int HEAD_START_MILLIS = 1500;
+
     private final Site site;
     private final Peers peers;
     private long startedNanos;
@@ -32,11 +34,13 @@ public final class GatewayDaemon implements Daemon {
     }
 
     @Override
-    public ProcessBuilder prepare() throws NotYet, IOException {
+    public ProcessBuilder prepare() throws NotYet, IOException, InterruptedException {
         var enrolment = peers.enrolment(site.machine()).orElseThrow(() -> new NotYet("no master leads"));
         NotYet.unless(!enrolment.gateway(), "the master still counts its predecessor");
         NotYet.unless(peers.haveLeader(Role.NAMENODE), "no NameNode leads");
         Files.createDirectories(site.folders().of(Role.GATEWAY));
+        // When all start together the first to register gets the executors, and it should be the one tried first.
+        Thread.sleep(site.layout().with(Role.GATEWAY).get(0).equals(site.machine()) ? 0 : HEAD_START_MILLIS);
         startedNanos = System.nanoTime();
         answered = false;
         return new Launch(site, Role.GATEWAY)
