@@ -2,6 +2,7 @@ package hypercube.cli.client;
 
 import static java.util.stream.Collectors.joining;
 
+import hypercube.cli.terminal.Table;
 import java.sql.Timestamp;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
 
 /**
  * A load version, as a client sees it.
@@ -22,6 +24,12 @@ public record Published(long version, String published, String key, SortedMap<St
         return gateways.withFailover(gateway -> gateway.call("versions", Map.of())).stream()
                 .map(Published::of)
                 .toList();
+    }
+
+    public static Table table(List<Published> versions) {
+        var lines = versions.stream()
+                .map(each -> RowFactory.create(each.version, each.published, counts(each.tables), each.key));
+        return Table.of(List.of("version", "published", "rows", "key"), lines.toList());
     }
 
     public static String counts(Map<String, Long> tables) {

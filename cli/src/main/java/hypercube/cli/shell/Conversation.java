@@ -3,6 +3,7 @@ package hypercube.cli.shell;
 import hypercube.cli.client.Gateway;
 import hypercube.cli.client.Gateways;
 import hypercube.cli.client.Preview;
+import hypercube.cli.client.Published;
 import hypercube.cli.client.Query;
 import hypercube.cli.client.Watcher;
 import hypercube.cli.terminal.Progress;
@@ -84,7 +85,7 @@ public final class Conversation {
         } else if (words[0].equals(".tables")) {
             execute("SHOW TABLES");
         } else if (words[0].equals(".versions")) {
-            execute("CALL versions()");
+            print(Published.table(Published.all(gateways)));
         } else if (words[0].equals(".schema") && !argument.isEmpty()) {
             execute("DESCRIBE " + argument);
         } else if (words[0].equals(".mode") && argument.matches("(?i)table|csv|json")) {

@@ -34,7 +34,9 @@ final class Names implements Completer {
 
     @Override
     public void complete(LineReader reader, ParsedLine line, List<Candidate> candidates) {
-        after(line.word(), line.line())
+        boolean wantsTable =
+                line.line().substring(0, line.cursor()).matches("(?is).*\\b(FROM|JOIN|DESCRIBE|schema)\\s+\\w*");
+        (wantsTable ? columnsByTable.keySet() : after(line.word(), line.line()))
                 .forEach(name -> candidates.add(new Candidate(name, name, null, null, null, null, false)));
     }
 
