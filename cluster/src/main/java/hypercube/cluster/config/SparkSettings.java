@@ -25,7 +25,7 @@ public final class SparkSettings {
         var layout = site.layout();
         var settings = common(site)
                 .set("spark.deploy.recoveryMode", "ZOOKEEPER")
-                .set("spark.deploy.zookeeper.url", layout.endpoints(Role.ZOOKEEPER, Port.ZOOKEEPER))
+                .set("spark.deploy.zookeeper.url", zooKeeper(site))
                 .time(
                         "spark.deploy.recoveryTimeout",
                         layout.patience()
@@ -95,6 +95,16 @@ public final class SparkSettings {
                         .set("spark.hypercube.gateway.tls.key", secrets.privateKey())
                         .set("spark.hypercube.gateway.adminTokenFile", secrets.operatorToken()));
         return settings.setAll(layout.sparkSettings());
+    }
+
+    /**
+     * A master gives up the lead as soon as it loses its ZooKeeper, and at its start waits 20 s for a silent one. So it
+     * uses only the one on its own machine, whose fate it shares anyway.
+     */
+    private static String zooKeeper(Site site) {
+        return site.layout().with(Role.ZOOKEEPER).contains(site.machine())
+                ? site.endpoint(Port.ZOOKEEPER)
+                : site.layout().endpoints(Role.ZOOKEEPER, Port.ZOOKEEPER);
     }
 
     private static Settings common(Site site) {

@@ -1,5 +1,7 @@
 package hypercube.cluster.config;
 
+import hypercube.cluster.layout.Layout;
+import hypercube.cluster.layout.Machine;
 import hypercube.cluster.layout.Port;
 import hypercube.cluster.layout.Role;
 import hypercube.cluster.layout.Secrets;
@@ -10,9 +12,9 @@ public final class ZooKeeperSettings {
 
     private ZooKeeperSettings() {}
 
-    /** The number by which the ensemble knows this machine. */
-    public static int id(Site site) {
-        return site.layout().with(Role.ZOOKEEPER).indexOf(site.machine()) + 1;
+    /** The number by which the ensemble knows a member. The highest wins a tie, and is not the first gateway's. */
+    public static int id(Layout layout, Machine member) {
+        return layout.with(Role.ZOOKEEPER).size() - layout.with(Role.ZOOKEEPER).indexOf(member);
     }
 
     /** The logins, in JAAS's syntax, by which members know each other and their clients. */
@@ -52,10 +54,10 @@ public final class ZooKeeperSettings {
                     .set("quorum.auth.learnerRequireSasl", true)
                     .set("quorum.auth.serverRequireSasl", true);
         }
-        int id = 1;
+
         for (var member : layout.with(Role.ZOOKEEPER)) {
             settings.set(
-                    "server." + id++,
+                    "server." + id(layout, member),
                     layout.endpoint(member, Port.ZOOKEEPER_PEER) + ":" + layout.port(Port.ZOOKEEPER_ELECTION));
         }
         return settings;

@@ -46,7 +46,9 @@ public final class ZooKeeperDaemon implements Daemon {
         } else {
             quorum.admitWithoutLeader(replica(), others);
         }
-        Files.writeString(Files.createDirectories(folder).resolve("myid"), ZooKeeperSettings.id(site) + "\n");
+        Files.writeString(
+                Files.createDirectories(folder).resolve("myid"),
+                ZooKeeperSettings.id(site.layout(), site.machine()) + "\n");
         return new Launch(site, Role.ZOOKEEPER)
                 .of(
                         "org.apache.zookeeper.server.quorum.QuorumPeerMain",
