@@ -63,7 +63,7 @@ public final class GatewayDaemon implements Daemon {
             return Health.of(Health.State.JOINING, "it is starting");
         }
         if (peers.enrolment(site.machine()).filter(known -> !known.gateway()).isPresent()) {
-            throw new IOException("the leading master does not know it");
+            throw new Stranded();
         }
         return Health.UP;
     }

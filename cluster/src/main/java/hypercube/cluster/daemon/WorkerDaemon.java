@@ -52,7 +52,7 @@ public record WorkerDaemon(Site site, Peers peers) implements Daemon {
             return Health.of(Health.State.JOINING, "no master leads");
         }
         if (!enrolment.get().worker()) {
-            throw new IOException("the leading master does not know it");
+            throw new Stranded();
         }
         return Health.UP;
     }

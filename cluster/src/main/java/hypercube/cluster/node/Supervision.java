@@ -4,6 +4,7 @@ import hypercube.cluster.config.ConfigFolder;
 import hypercube.cluster.config.Site;
 import hypercube.cluster.daemon.Daemon;
 import hypercube.cluster.daemon.NotYet;
+import hypercube.cluster.daemon.Stranded;
 import hypercube.cluster.layout.Role;
 import hypercube.cluster.report.Health;
 import java.io.IOException;
@@ -100,7 +101,8 @@ final class Supervision implements Runnable {
                 silentNanos = 0;
             } catch (IOException silent) {
                 become(Health.of(Health.State.SILENT, answered ? silent.getMessage() : "it is starting"));
-                silentNanos += Math.min(System.nanoTime() - began, patience.toNanos());
+                int weight = silent instanceof Stranded ? 3 : 1;
+                silentNanos += Math.min(weight * (System.nanoTime() - began), patience.toNanos());
             }
             trimLog();
         }
