@@ -33,6 +33,13 @@ public final class Queries {
         return List.copyOf(live.values());
     }
 
+    /** In the order of their arrival. */
+    public synchronized List<Query> all() {
+        return Stream.concat(live.values().stream(), ended.values().stream())
+                .sorted(Comparator.comparing(Query::arrived))
+                .toList();
+    }
+
     public int count(Query.State state) {
         return (int) live().stream().filter(query -> query.state() == state).count();
     }

@@ -38,6 +38,7 @@ public final class Query {
 
     private final Request request;
     private final String session;
+    private final Optional<Instant> deadline;
     private final Instant arrived = Instant.now();
     private final long arrivedNanos = System.nanoTime();
     private final Map<String, Object> facts = new ConcurrentHashMap<>();
@@ -54,7 +55,8 @@ public final class Query {
     /** Guarded by this, which is never held while calling the engine: the engine calls back. */
     private boolean estimateTaken = true;
 
-    Query(Request request, String session) {
+    Query(Request request, String session, Optional<Instant> deadline) {
+        this.deadline = deadline;
         this.request = request;
         this.session = session;
     }
@@ -69,6 +71,11 @@ public final class Query {
 
     public Instant arrived() {
         return arrived;
+    }
+
+    /** That of the night to which the query belongs. */
+    public Optional<Instant> deadline() {
+        return deadline;
     }
 
     public State state() {

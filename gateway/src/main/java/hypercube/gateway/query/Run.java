@@ -2,6 +2,7 @@ package hypercube.gateway.query;
 
 import hypercube.gateway.Failure;
 import hypercube.gateway.Setting;
+import hypercube.gateway.access.SessionSettings;
 import hypercube.spark.Hypercube;
 import hypercube.spark.Watch;
 import hypercube.store.catalog.VersionCatalog;
@@ -9,6 +10,7 @@ import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import hypercube.store.version.Hold;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.classic.SparkSession;
 
@@ -36,7 +39,7 @@ public final class Run {
 
     public Run(Desk desk, SparkSession session, Request request) {
         this.desk = desk;
-        this.query = new Query(request, session.sessionUUID());
+        this.query = new Query(request, session.sessionUUID(), deadlineOf(session));
         this.session = session;
         this.spark = session.sparkContext();
         desk.queries().add(query);
@@ -103,6 +106,11 @@ public final class Run {
         }
         end(Optional.of(why));
         return why.exception();
+    }
+
+    private static Optional<Instant> deadlineOf(SparkSession session) {
+        long epochMillis = NumberUtils.toLong(session.conf().get(SessionSettings.DEADLINE, ""));
+        return epochMillis > 0 ? Optional.of(Instant.ofEpochMilli(epochMillis)) : Optional.empty();
     }
 
     private int awaitTurn() throws InterruptedException {

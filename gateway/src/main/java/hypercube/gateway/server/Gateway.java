@@ -2,6 +2,7 @@ package hypercube.gateway.server;
 
 import hypercube.gateway.access.Users;
 import hypercube.gateway.executors.ExecutorPool;
+import hypercube.gateway.page.WebTab;
 import hypercube.gateway.query.Desk;
 import hypercube.gateway.query.Workers;
 import hypercube.gateway.sql.DriverSettings;
@@ -52,6 +53,7 @@ public final class Gateway {
         if (!spark.isLocal()) {
             pool.start(spark, desk);
         }
+        WebTab.attach(spark, desk.queries());
         ConnectServer.start(spark, desk);
         StatusServer.start(desk, pool::demand);
         warmUp(SparkSession.active().newSession());
