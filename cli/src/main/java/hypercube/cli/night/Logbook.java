@@ -3,6 +3,7 @@ package hypercube.cli.night;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import hypercube.gateway.Failure;
+import hypercube.gateway.page.ReportPage;
 import hypercube.store.error.ErrorCode;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -19,11 +20,13 @@ final class Logbook {
     private final long version;
     private final Terms terms;
     private final Instant start;
+    private final ReportPage page;
     private final Map<String, Entry> entries = new LinkedHashMap<>();
 
     Logbook(long version, Terms terms, Instant now, List<Assignment> queries, Optional<Summary> earlier) {
         this.version = version;
         this.terms = terms;
+        this.page = new ReportPage(queries.size());
         this.start = earlier.map(night -> Instant.ofEpochMilli(night.startedEpochMillis()))
                 .orElse(now);
         var runs = new HashMap<String, List<Run>>();
@@ -50,6 +53,7 @@ final class Logbook {
     }
 
     synchronized void complete(String name, Run run, JsonNode report) {
+        page.add(name, report);
         var entry = entries.get(name).with(run);
         entries.put(name, entry.completed(report.path("result_rows").asLong(), secondsUntil(run.endedEpochMillis())));
     }
@@ -88,6 +92,10 @@ final class Logbook {
                 "%,d of %,d queries failed, and %s says why. Run the same command again to do what is missing."
                         .formatted(now.failed(), entries.size(), Summary.FILE)));
         return summary(Entry.Status.FAILED, why, now.seconds());
+    }
+
+    String html(Summary summary) {
+        return page.html("The night of version " + version, summary);
     }
 
     private Summary summary(Entry.Status status, Failure error, double seconds) {

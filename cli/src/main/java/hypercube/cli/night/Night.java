@@ -9,6 +9,7 @@ import hypercube.cli.client.Gateways;
 import hypercube.cli.client.LocalFolder;
 import hypercube.cli.terminal.Progress;
 import hypercube.gateway.Failure;
+import hypercube.gateway.access.SessionSettings;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
@@ -63,6 +64,7 @@ public final class Night {
             folder.save(logbook.soFar());
 
             gateways.set("spark.hypercube.share", terms.share());
+            logbook.deadline().ifPresent(deadline -> gateways.set(SessionSettings.DEADLINE, deadline.toEpochMilli()));
             var runner = new Runner(out, logbook, terms, progress);
             var lanes = lanes();
             var tasks = check(runner, lanes);
@@ -73,6 +75,7 @@ public final class Night {
 
             var summary = logbook.atTheEnd(runner.halt());
             folder.save(summary);
+            savePage(folder, logbook.html(summary));
             if (summary.error() == null) {
                 unpin();
             }
@@ -100,6 +103,15 @@ public final class Night {
                 + (out instanceof LocalFolder folder
                         ? folder.path().toAbsolutePath().normalize()
                         : out);
+    }
+
+    private void savePage(OutFolder folder, String html) {
+        try {
+            folder.savePage(html);
+        } catch (RuntimeException failure) {
+            progress.note("The night's page could not be written: "
+                    + Failure.of(failure).message());
+        }
     }
 
     private void unpin() {

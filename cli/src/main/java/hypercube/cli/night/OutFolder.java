@@ -21,6 +21,7 @@ import java.util.Optional;
 /** A night's --out: new, empty, or one in which a night was begun. On this machine, one process has it at a time. */
 final class OutFolder implements Closeable {
     private static final String LOCK = ".lock";
+    private static final String PAGE = "night.html";
 
     private final Destination out;
     private final Gateways gateways;
@@ -60,6 +61,10 @@ final class OutFolder implements Closeable {
 
     synchronized void save(Summary summary) {
         out.write(gateways, Summary.FILE, Json.write(summary));
+    }
+
+    void savePage(String html) {
+        out.write(gateways, PAGE, html);
     }
 
     @Override
