@@ -23,7 +23,7 @@ function headline() {
 }
 
 function recoveries() {
-  return card("Recovery events", !events.length ? aside("Nothing went wrong.") : html("div", { class: "scroll" },
+  return card("Recovery events", !events.length ? aside("No query had to recover from a fault.") : html("div", { class: "scroll" },
     html("table", {}, events.map(event => html("tr", choosing(event.query),
       cell(clock(event.epoch_millis), "number"), cell([html("a", {}, event.query.name), " ", event.what]))))));
 }
