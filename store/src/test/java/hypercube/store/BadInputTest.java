@@ -59,8 +59,9 @@ class BadInputTest {
 
     @Test
     void malformedCsv() throws IOException {
-        assertRefused(MALFORMED_CSV, "line 3: it has 3 fields", it.csv("id,amount\n1,1\n2,2,2\n"));
-        assertRefused(MALFORMED_CSV, "line 4: it has 1 field", it.csv("id,amount\r\n1,1\r\n\r\n2"));
+        assertRefused(
+                MALFORMED_CSV, "line 3: the header has 2 fields, and this has 3", it.csv("id,amount\n1,1\n2,2,2\n"));
+        assertRefused(MALFORMED_CSV, "line 4: the header has 2", it.csv("id,amount\r\n1,1\r\n\r\n2"));
         assertRefused(MALFORMED_CSV, "line 2: a quote is never closed", it.csv("id,amount\n1,\"1\n2,2\n"));
         assertRefused(MALFORMED_CSV, "line 2: text follows", it.csv("id,amount\n1,\"1\"2\n"));
         assertRefused(MALFORMED_CSV, "line 3: the column id is BIGINT", it.csv("id,amount\n1,1\nx,2\n"));

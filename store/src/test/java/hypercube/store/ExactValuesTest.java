@@ -10,18 +10,10 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
-import org.apache.iceberg.BaseTable;
-import org.apache.iceberg.StaticTableOperations;
-import org.apache.iceberg.hadoop.HadoopFileIO;
-import org.apache.iceberg.spark.source.SparkTable;
-import org.apache.spark.sql.classic.Dataset;
-import org.apache.spark.sql.classic.SparkSession;
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import scala.Option;
 
 /** What is loaded comes back, with its types. */
 @Tag("slow")
@@ -164,15 +156,9 @@ class ExactValuesTest {
     @Test
     void aSnapshotIsAnOrdinaryIcebergTable() {
         it.replace("t=" + it.parquet("SELECT 1Y AS a, array('x') AS b"));
-        String metadata = it.append("t=" + it.parquet("SELECT array('y') AS B, 2Y AS a"))
-                .tables()
-                .get("t")
-                .metadata();
-        var io = new HadoopFileIO(it.spark().sparkContext().hadoopConfiguration());
-        var table = new BaseTable(new StaticTableOperations(it.folder() + "/store/" + metadata, io), "t");
+        it.append("t=" + it.parquet("SELECT array('y') AS B, 2Y AS a"));
+        it.throughIceberg("t").createOrReplaceTempView("through_iceberg");
         assertEquals(List.of("[1,x]", "[2,y]"), it.rows("SELECT a, b[0] FROM t"));
-        var relation = DataSourceV2Relation.create(new SparkTable(table), Option.empty(), Option.empty());
-        Dataset.ofRows((SparkSession) it.spark(), relation).createOrReplaceTempView("through_iceberg");
         assertEquals(List.of("[1,x]", "[2,y]"), it.rows("SELECT a, b[0] FROM through_iceberg"));
     }
 

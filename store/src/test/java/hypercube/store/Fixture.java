@@ -21,9 +21,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.hadoop.HadoopFileIO;
+import org.apache.iceberg.spark.source.SparkTable;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.classic.Dataset;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.junit.jupiter.api.function.Executable;
+import scala.Option;
 
 /** A store, a session that queries it, and a folder for the files to load. */
 record Fixture(Path folder, Disk disk, Store store, SparkSession spark) {
@@ -95,6 +102,16 @@ record Fixture(Path folder, Disk disk, Store store, SparkSession spark) {
                 .map(Row::toString)
                 .sorted()
                 .toList();
+    }
+
+    /** A table's latest snapshot, as Iceberg's own reader gives it. */
+    Dataset<Row> throughIceberg(String table) {
+        String metadata = disk.path(
+                        store.latest().orElseThrow().tables().get(table).metadata())
+                .toString();
+        var io = new HadoopFileIO(SPARK.sparkContext().hadoopConfiguration());
+        var iceberg = new SparkTable(new BaseTable(new StaticTableOperations(metadata, io), table));
+        return Dataset.ofRows(spark, DataSourceV2Relation.create(iceberg, Option.empty(), Option.empty()));
     }
 
     Set<String> dataFiles() {

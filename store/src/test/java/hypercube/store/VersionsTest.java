@@ -9,9 +9,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.error.ErrorCode;
+import hypercube.store.table.Contents;
 import hypercube.store.version.Hold;
 import hypercube.store.version.Version;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.Dataset;
@@ -80,6 +84,27 @@ class VersionsTest {
         assertNotEquals(
                 b.properties().get("hypercube.snapshot"),
                 table(other, "b").properties().get("hypercube.snapshot"));
+    }
+
+    @Test
+    void aHeldVersionCostsTheDiskNothingAndTheLatestTwoCalls() throws IOException {
+        List<String> calls = new ArrayList<>();
+        Interrupted record = (call, proceed) -> {
+            calls.add(call);
+            return proceed.call();
+        };
+        Store gateway = new Store(Interrupted.disk(it.disk(), record), Duration.ofMinutes(5));
+        try (Hold first = gateway.hold(1)) {
+            Contents contents =
+                    gateway.snapshots().read(first.version().tables().get("a"));
+            calls.clear();
+            gateway.hold(1).close();
+            gateway.holdLatest().orElseThrow().close();
+            assertEquals(
+                    contents, gateway.snapshots().read(first.version().tables().get("a")));
+            assertEquals(List.of("catchUp[versions]", "exists[versions/2]"), calls);
+            assertEquals(it.store().snapshots().read(first.version().tables().get("a")), contents);
+        }
     }
 
     @Test

@@ -66,7 +66,7 @@ record CsvTask(CsvFile.Piece piece, List<String> header) implements Serializable
     private CsvFile.Line arranged(CsvFile.Line line, int[] order) {
         int width = line.fields().length;
         if (width != header.size()) {
-            String why = "it has %d fields, and the header has %d".formatted(width, header.size());
+            String why = "the header has %d fields, and this has %d".formatted(header.size(), width);
             throw piece.file().malformed(line.number(), why);
         }
         String[] fields = new String[order.length];
