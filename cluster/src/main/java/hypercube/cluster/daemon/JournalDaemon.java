@@ -33,7 +33,7 @@ public final class JournalDaemon implements Daemon {
         this.site = site;
         this.peers = peers;
         this.quorum = new Quorum(site, Role.JOURNAL, peers);
-        this.disk = new JournalDisk(site.folders().of(Role.JOURNAL).resolve(HdfsSettings.SERVICE));
+        this.disk = JournalDisk.of(site);
     }
 
     @Override

@@ -1,13 +1,11 @@
 package hypercube.cluster.daemon;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
-
+import hypercube.cluster.config.HdfsSettings;
+import hypercube.cluster.config.Site;
+import hypercube.cluster.layout.Role;
 import hypercube.cluster.report.Replica;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -20,6 +18,10 @@ record JournalDisk(Path folder) {
     private static final Pattern FINISHED = Pattern.compile("edits_(\\d+)-(\\d+)");
     private static final Pattern OPEN = Pattern.compile("edits_inprogress_(\\d+)");
     private static final byte UNWRITTEN = (byte) 0xFF;
+
+    static JournalDisk of(Site site) {
+        return new JournalDisk(site.folders().of(Role.JOURNAL).resolve(HdfsSettings.SERVICE));
+    }
 
     Optional<Replica> replica() throws IOException {
         var version = current().resolve("VERSION");
@@ -57,12 +59,8 @@ record JournalDisk(Path folder) {
     void adopt(String identity) throws IOException {
         FileUtils.deleteDirectory(folder.toFile());
         Files.createDirectories(current().resolve("paxos"));
-        Files.writeString(current().resolve("VERSION"), identity, CREATE_NEW, WRITE, SYNC);
-        for (var parent : new Path[] {current(), folder, folder.getParent()}) {
-            try (var entries = FileChannel.open(parent)) {
-                entries.force(true);
-            }
-        }
+        Files.writeString(current().resolve("VERSION"), identity);
+        Flush.tree(folder.getParent());
     }
 
     private Path current() {

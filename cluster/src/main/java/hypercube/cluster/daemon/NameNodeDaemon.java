@@ -25,12 +25,14 @@ public final class NameNodeDaemon implements Daemon {
     private final Site site;
     private final Peers peers;
     private final Path folder;
+    private final Images images;
     private volatile boolean founding;
 
     public NameNodeDaemon(Site site, Peers peers) {
         this.site = site;
         this.peers = peers;
         this.folder = site.folders().of(Role.NAMENODE);
+        this.images = new Images(folder.resolve("current"));
     }
 
     @Override
@@ -53,6 +55,7 @@ public final class NameNodeDaemon implements Daemon {
             throw NotYet.emptyDisk();
         }
         NotYet.unless(answering > journals / 2, "it needs a majority of the journals");
+        NotYet.unless(images.setTornAside(), "it has no intact image, and will take the leader's");
         return start();
     }
 
@@ -68,13 +71,16 @@ public final class NameNodeDaemon implements Daemon {
         if (Errand.run(new Launch(site, Role.NAMENODE), LONGEST_COPY, MAIN, into, how, "-nonInteractive") != 0) {
             return false;
         }
+        Flush.tree(fresh);
         FileUtils.deleteDirectory(folder.toFile());
         Files.move(fresh, folder);
+        Flush.one(folder.getParent());
         return true;
     }
 
     @Override
     public Health examine() throws IOException {
+        images.flush();
         var beans = new Beans(site, Port.NAMENODE_WEB);
         var state = beans.read("NameNode", "NameNodeStatus").path("State").asText();
         var files = beans.read("NameNode", "FSNamesystemState");

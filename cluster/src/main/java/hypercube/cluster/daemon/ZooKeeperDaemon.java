@@ -25,12 +25,16 @@ public final class ZooKeeperDaemon implements Daemon {
     private final Site site;
     private final Quorum quorum;
     private final Path folder;
+    private final JournalDisk journal;
     private volatile boolean founding;
+    /** The last start has not got as far as answering. */
+    private boolean unproven;
 
     public ZooKeeperDaemon(Site site, Peers peers) {
         this.site = site;
         this.quorum = new Quorum(site, Role.ZOOKEEPER, peers);
         this.folder = site.folders().of(Role.ZOOKEEPER);
+        this.journal = JournalDisk.of(site);
     }
 
     @Override
@@ -40,12 +44,18 @@ public final class ZooKeeperDaemon implements Daemon {
 
     @Override
     public ProcessBuilder prepare() throws NotYet, IOException {
+        if (unproven) {
+            // ZooKeeper does not sync its snapshots, and after a power loss may be unable to read what is left.
+            FileUtils.deleteDirectory(folder.toFile());
+            unproven = false;
+        }
         var others = quorum.others();
         if (founding || others.stream().anyMatch(member -> member.health().leader())) {
             FileUtils.deleteDirectory(folder.toFile());
         } else {
             quorum.admitWithoutLeader(replica(), others);
         }
+        unproven = true;
         Files.writeString(
                 Files.createDirectories(folder).resolve("myid"),
                 ZooKeeperSettings.id(site.layout(), site.machine()) + "\n");
@@ -66,6 +76,7 @@ public final class ZooKeeperDaemon implements Daemon {
             socket.setSoTimeout(timeoutMillis);
             socket.getOutputStream().write("srvr".getBytes(US_ASCII));
             var answer = new String(socket.getInputStream().readAllBytes(), US_ASCII);
+            unproven = false;
             if (!answer.contains("Mode: ")) {
                 return Health.of(Health.State.JOINING, "there is no leader");
             }
@@ -74,13 +85,16 @@ public final class ZooKeeperDaemon implements Daemon {
         }
     }
 
-    /** A member that has never followed a leader is still in epoch 0. */
+    /**
+     * Nothing here is irreplaceable. So a member that has lost its data, on a machine whose journal shows that there is
+     * a cluster, still counts: as the least advanced.
+     */
     @Override
     public Optional<Replica> replica() throws IOException {
         var data = folder.resolve("version-2");
         long epoch = NumberFile.read(data.resolve("currentEpoch"));
         if (epoch == 0) {
-            return Optional.empty();
+            return journal.replica().map(any -> new Replica(0, 0, 0, 0, ""));
         }
         try (var log = new FileTxnLog(data.toFile())) {
             return Optional.of(new Replica(epoch, 0, log.getLastLoggedZxid(), 0, ""));
