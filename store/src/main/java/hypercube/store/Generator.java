@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.commons.io.IOUtils;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -77,11 +80,12 @@ public final class Generator {
                 rows.put(table, view.count());
             }
             for (String table : TABLES) {
-                if (!system.rename(new Path(unfinished, table), new Path(out, table))) {
-                    throw new IOException("could not move " + table + " into place");
-                }
+                // A plain rename would put the table inside one that another process has written meanwhile.
+                FileUtil.rename(system, new Path(unfinished, table), new Path(out, table), Rename.NONE);
             }
             return rows;
+        } catch (FileAlreadyExistsException raced) {
+            throw new CodedException(ErrorCode.OUTPUT_EXISTS, "Another process has just written " + out + ".");
         } finally {
             system.delete(unfinished, true);
         }
