@@ -52,9 +52,7 @@ class Engine:
 def local_data(work, transfers, seed):
     folder = work / f"data-{transfers}-{seed}"
     if not all((folder / table).exists() for table in TABLES):
-        Engine(["--home", work / "generator"], work).run(
-            "generate", "--transfers", transfers, "--seed", seed, "--out", folder
-        )
+        Engine(["--home", work / "generator"], work).make_once(folder, "generate", "--transfers", transfers, "--seed", seed)
     return folder
 
 

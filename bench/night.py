@@ -84,9 +84,9 @@ class Nights:
         system.load(data)
         self.transfers = f"{data}/transfers"
         if options.day_load or options.loads_beside:
-            self.today = system.make_once(f"{data}-today", "query", f"FROM transfers WHERE {TODAY}")
+            self.today = system.make_once(f"{data}-today", "query", f"SELECT * FROM transfers WHERE {TODAY}")
         if options.day_load:
-            self.transfers = system.make_once(f"{data}-earlier", "query", f"FROM transfers WHERE NOT {TODAY}")
+            self.transfers = system.make_once(f"{data}-earlier", "query", f"SELECT * FROM transfers WHERE NOT {TODAY}")
 
     def time(self, name, *words, victim=None, queries=None, runs=None):
         folder = self.record.folder / f"batch-{queries or self.options.queries}"
