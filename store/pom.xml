@@ -51,4 +51,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- Much of the fault tests' time is spent waiting. -->
+          <forkCount>0.1C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

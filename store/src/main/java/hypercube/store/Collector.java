@@ -1,18 +1,24 @@
 package hypercube.store;
 
 import hypercube.store.disk.Disk;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import hypercube.store.table.Snapshots;
 import hypercube.store.version.Draft;
+import hypercube.store.version.History;
 import hypercube.store.version.Holds;
 import hypercube.store.version.Snapshot;
 import hypercube.store.version.Version;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /** Deletes the files that no version needs. It is safe beside loads, queries and other collectors. */
-record Collector(Disk disk, Holds holds, Snapshots snapshots) {
+record Collector(Disk disk, History history, Holds holds, Snapshots snapshots) {
     /** Returns how many files it deleted. */
     long collect() throws IOException {
         // The order is the proof. A load whose folder is listed and whose draft is then closed has published already,
@@ -35,11 +41,27 @@ record Collector(Disk disk, Holds holds, Snapshots snapshots) {
     private Set<String> neededFiles() throws IOException {
         Set<Snapshot> seen = new HashSet<>();
         Set<String> files = new HashSet<>();
-        for (Version version : holds.needed()) {
-            for (Snapshot snapshot : version.tables().values()) {
-                if (seen.add(snapshot)) {
-                    files.addAll(snapshots.filesOf(snapshot));
+        Deque<Version> versions = new ArrayDeque<>(history.readable());
+        versions.addAll(holds.held());
+        while (!versions.isEmpty()) {
+            Version version = versions.remove();
+            try {
+                for (Snapshot snapshot : version.tables().values()) {
+                    if (!seen.contains(snapshot)) {
+                        files.addAll(snapshots.filesOf(snapshot));
+                        seen.add(snapshot);
+                    }
                 }
+            } catch (FileNotFoundException missing) {
+                List<Version> readable = history.readable();
+                if (readable.contains(version)) {
+                    throw new CodedException(
+                            ErrorCode.CORRUPT_STORE,
+                            "Version %d has lost a file: %s".formatted(version.number(), missing.getMessage()),
+                            missing);
+                }
+                // A rival has expired and collected it. Its files may live on in versions that are newer than any seen.
+                versions.addAll(readable);
             }
         }
         return files;

@@ -52,7 +52,7 @@ public final class Store {
         this.leases = new Leases(disk, leaseTerm);
         this.holds = new Holds(history, leases);
         this.snapshots = new Snapshots(disk);
-        this.collector = new Collector(disk, holds, snapshots);
+        this.collector = new Collector(disk, history, holds, snapshots);
     }
 
     /** The store at a path or URL. A process has one for each, so that all of its sessions share the caches. */

@@ -127,6 +127,34 @@ class RetentionTest {
         assertTrue(held > 0);
     }
 
+    @Test
+    void aRivalThatAppendsAndExpiresAtAnyStepOfAnExpiryLosesNothing() throws IOException {
+        Path row = it.csv("x\n0\n");
+        it.replace("t=" + row);
+        it.store().expire(ONLY_THE_LATEST);
+        for (int step = 0; ; step++) {
+            it.replace("t=" + row);
+            int arrival = step;
+            AtomicInteger calls = new AtomicInteger();
+            Interrupted arrive = (call, proceed) -> {
+                if (calls.getAndIncrement() == arrival) {
+                    it.disk().delete("leases"); // This expirer is taken for dead.
+                    it.append("t=" + row);
+                    otherGateway.expire(ONLY_THE_LATEST);
+                }
+                return proceed.call();
+            };
+            new Store(Interrupted.disk(it.disk(), arrive), Duration.ofMinutes(5)).expire(ONLY_THE_LATEST);
+            it.assertTidy();
+            assertEquals(
+                    calls.get() > step ? 2 : 1,
+                    it.store().latest().orElseThrow().tables().get("t").rows());
+            if (calls.get() <= step) {
+                return;
+            }
+        }
+    }
+
     private static Hold refused(Throwable refusal) {
         assertEquals(
                 ErrorCode.UNKNOWN_VERSION,

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,7 +26,7 @@ public final class Holds {
 
     private final History history;
     private final Leases leases;
-    private final Map<Long, Shared> held = new ConcurrentHashMap<>();
+    private final Map<Long, Shared> shares = new ConcurrentHashMap<>();
 
     /** One lease serves all of this process's readers of a version. */
     private record Shared(Version version, Leases.Lease lease, AtomicInteger readers) {
@@ -43,7 +42,7 @@ public final class Holds {
 
     /** Costs nothing if this process holds the version already. */
     public Hold hold(long number) throws IOException {
-        Shared shared = held.get(number);
+        Shared shared = shares.get(number);
         if (shared != null && shared.join()) {
             return shareOf(shared);
         }
@@ -55,7 +54,7 @@ public final class Holds {
             lease.close();
             throw failure;
         }
-        held.put(number, shared);
+        shares.put(number, shared);
         return shareOf(shared);
     }
 
@@ -99,19 +98,15 @@ public final class Holds {
         }
     }
 
-    /**
-     * The versions whose data must stay: the readable ones, and any that is held although an expirer, frozen beyond its
-     * lease, has marked it since.
-     */
-    public List<Version> needed() throws IOException {
-        List<Version> needed = new ArrayList<>(history.readable());
-        Set<String> subjects = leases.subjects();
-        for (String subject : subjects) {
+    /** The versions that any process holds. One may have expired, if a holder or an expirer froze beyond its lease. */
+    public List<Version> held() throws IOException {
+        List<Version> versions = new ArrayList<>();
+        for (String subject : leases.subjects()) {
             if (subject.startsWith(READING)) {
-                needed.add(history.manifest(Long.parseLong(subject.substring(READING.length()))));
+                versions.add(history.manifest(Long.parseLong(subject.substring(READING.length()))));
             }
         }
-        return needed;
+        return versions;
     }
 
     private Version awaitExpiry(long number) throws IOException {
@@ -137,7 +132,7 @@ public final class Holds {
             @Override
             public void close() {
                 if (open.getAndSet(false) && shared.readers.decrementAndGet() == 0) {
-                    held.remove(shared.version.number(), shared);
+                    shares.remove(shared.version.number(), shared);
                     shared.lease.close();
                 }
             }
