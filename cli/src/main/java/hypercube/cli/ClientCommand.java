@@ -29,7 +29,7 @@ abstract class ClientCommand extends Command {
             if (watcher.cancel()) {
                 awaitBriefly(ended);
             }
-            awaitBriefly(gateways.close());
+            awaitBriefly(CompletableFuture.allOf(gateways.close(), ended));
         }));
         try {
             run(console, gateways, watcher);

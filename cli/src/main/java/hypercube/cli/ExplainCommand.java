@@ -2,10 +2,10 @@ package hypercube.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hypercube.cli.client.Gateways;
+import hypercube.cli.client.Query;
 import hypercube.cli.client.Watcher;
 import hypercube.gateway.Json;
 import java.io.IOException;
-import java.util.Map;
 import org.apache.spark.sql.Row;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -24,10 +24,14 @@ final class ExplainCommand extends ClientCommand {
 
     @Override
     void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
-        var arguments = Map.of("sql", query.sql());
+        String sql = query.sql();
         options.applyTo(gateways);
-        Row answer = gateways.withFailover(gateway -> gateway.call(analyze ? "explain_analyze" : "explain", arguments))
-                .get(0);
+        Row answer = gateways.withFailover(gateway -> {
+            var run = Query.of(sql);
+            var procedure = analyze ? "explain_analyze" : "explain";
+            return watcher.follow(gateway, run.id(), () -> gateway.call(procedure, run.arguments()))
+                    .get(0);
+        });
         console.result(Json.read(answer.getString(0), ObjectNode.class), answer.getAs("text"));
     }
 }

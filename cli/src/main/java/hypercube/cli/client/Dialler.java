@@ -8,6 +8,7 @@ import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,8 @@ final class Dialler implements Supplier<Gateway> {
 
     private final List<GatewayUrl> urls;
     private final Preference preference;
+    /** The gateway that was chosen last. It has let us down since, so it is chosen again only if no other answers. */
+    private volatile String previous = "";
 
     private record Call(Gateway gateway, CompletableFuture<Gateway.Capacity> answer) {
         static Call to(GatewayUrl url) {
@@ -58,6 +61,7 @@ final class Dialler implements Supplier<Gateway> {
             var chosen = choose(calls);
             calls.stream().filter(call -> call != chosen.orElse(null)).forEach(Dialler::hangUp);
             if (chosen.isPresent()) {
+                previous = chosen.get().gateway.name();
                 chosen.get().gateway.startHeartbeat();
                 return chosen.get().gateway;
             }
@@ -77,14 +81,21 @@ final class Dialler implements Supplier<Gateway> {
         var preferred = new CompletableFuture<Optional<Call>>();
         var ends = calls.stream()
                 .map(call -> call.answer.thenAccept(capacity -> {
-                    if (preference == Preference.WARM ? capacity.executors() > 0 : call == calls.get(0)) {
+                    boolean suits = preference == Preference.WARM ? capacity.executors() > 0 : call == calls.get(0);
+                    if (suits && !isPrevious(call)) {
                         preferred.complete(Optional.of(call));
                     }
                     preferred.completeOnTimeout(Optional.empty(), GRACE_FOR_PREFERRED.toMillis(), MILLISECONDS);
                 }));
         CompletableFuture.allOf(ends.toArray(CompletableFuture[]::new))
                 .whenComplete((all, failed) -> preferred.complete(Optional.empty()));
-        return preferred.join().or(() -> calls.stream().filter(Call::answered).findFirst());
+        return preferred
+                .join()
+                .or(() -> calls.stream().filter(Call::answered).min(Comparator.comparing(this::isPrevious)));
+    }
+
+    private boolean isPrevious(Call call) {
+        return call.gateway.name().equals(previous);
     }
 
     private static void hangUp(Call call) {

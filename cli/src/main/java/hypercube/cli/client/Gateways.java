@@ -1,6 +1,8 @@
 package hypercube.cli.client;
 
 import hypercube.cli.terminal.Progress;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,7 +29,9 @@ public final class Gateways {
     private final Supplier<Gateway> opener;
     private final Progress progress;
     private final List<Consumer<Gateway>> setUp = new CopyOnWriteArrayList<>();
+    private final List<Gateways> spread = new CopyOnWriteArrayList<>();
     private CompletableFuture<Gateway> current;
+    private boolean closed;
 
     private Gateways(Place place, List<GatewayUrl> urls, Supplier<Gateway> opener, Progress progress) {
         this.place = place;
@@ -74,6 +78,7 @@ public final class Gateways {
             session.setUp.addAll(setUp);
             sessions.add(session);
         }
+        spread.addAll(sessions);
         return sessions;
     }
 
@@ -118,15 +123,31 @@ public final class Gateways {
         set("spark.hypercube.version", version);
     }
 
-    /** Ends a remote session, so that the gateway need not wait for it to time out. */
+    /** Leaves a gateway that answers but cannot work, such as one that is cut off from the cluster, if there is another. */
+    public void moveOnFrom(Gateway gateway, String reason) {
+        if (urls.size() > 1) {
+            gateway.giveUp(reason);
+        }
+    }
+
+    /** Ends this session and those spread from it, with whatever they are running. */
     public synchronized CompletableFuture<Void> close() {
-        return current == null || isEmbedded()
-                ? CompletableFuture.completedFuture(null)
-                : current.thenCompose(gateway -> gateway.giveUp("the session was closed"));
+        closed = true;
+        var ends = new ArrayList<>(spread.stream().map(Gateways::close).toList());
+        if (current != null) {
+            ends.add(current.thenCompose(gateway -> gateway.giveUp("the client was stopped")));
+        }
+        return CompletableFuture.allOf(ends.toArray(CompletableFuture[]::new));
+    }
+
+    public synchronized boolean isClosed() {
+        return closed;
     }
 
     private synchronized CompletableFuture<Gateway> search() {
-        if (current == null || current.isCompletedExceptionally()) {
+        if (closed) {
+            throw new CodedException(ErrorCode.CANCELLED, "Interrupted.");
+        } else if (current == null || current.isCompletedExceptionally()) {
             current = Background.supply(this::open);
         } else if (current.isDone() && current.join().isLost()) {
             progress.note("Lost the gateway " + current.join().name() + "; looking for another.");

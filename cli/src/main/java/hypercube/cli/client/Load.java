@@ -23,7 +23,7 @@ public record Load(List<Source> sources, boolean append, String key) {
     /** Returns the version once it is saved. */
     public long run(Gateways gateways, Watcher watcher) {
         var located = sources.stream()
-                .map(source -> new Located(source, source.urlFor(gateways)))
+                .flatMap(source -> source.urlsFor(gateways).stream().map(url -> new Located(source, url)))
                 .toList();
         var inDoubt = new AtomicBoolean();
         try {

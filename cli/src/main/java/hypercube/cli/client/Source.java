@@ -2,8 +2,13 @@ package hypercube.cli.client;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 
 /** One {@code TABLE=PATH} of a load. A plain path is on this machine; a URL is read by the cluster. */
 public record Source(String table, String path) {
@@ -19,20 +24,39 @@ public record Source(String table, String path) {
     }
 
     /** Where the cluster finds the data, after an upload if it cannot see this machine's files. */
-    String urlFor(Gateways gateways) {
+    List<String> urlsFor(Gateways gateways) {
         if (Destination.isUrl(path)) {
-            return path;
+            return List.of(path);
         }
         var local = Path.of(path).toAbsolutePath().normalize();
         if (gateways.seeLocalFiles()) {
-            return "file:" + local;
+            return List.of("file:" + local);
         }
-        if (!Files.isReadable(local) || Upload.dataFilesIn(local).isEmpty()) {
+        var matches = (Files.exists(local) ? Stream.of(local) : matchesOf(local))
+                .filter(match ->
+                        Files.isReadable(match) && !Upload.dataFilesIn(match).isEmpty())
+                .toList();
+        if (matches.isEmpty()) {
             throw new CodedException(
                     ErrorCode.FILE_NOT_FOUND,
                     "There is no readable file at %s on this machine. For a path on the cluster, give a URL."
                             .formatted(path));
         }
-        return gateways.withFailover(gateway -> Upload.of(local, gateway, gateways.progress()));
+        return matches.stream()
+                .map(match -> gateways.withFailover(gateway -> Upload.of(match, gateway, gateways.progress())))
+                .toList();
+    }
+
+    /** Wildcards mean here what they mean to the store. */
+    private static Stream<Path> matchesOf(Path pattern) {
+        try {
+            var found = FileSystem.getLocal(new Configuration())
+                    .globStatus(new org.apache.hadoop.fs.Path("file", null, pattern.toString()));
+            return Stream.ofNullable(found)
+                    .flatMap(Stream::of)
+                    .map(match -> Path.of(match.getPath().toUri().getPath()));
+        } catch (IOException malformed) {
+            return Stream.empty();
+        }
     }
 }

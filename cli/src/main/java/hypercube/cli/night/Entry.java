@@ -53,6 +53,11 @@ record Entry(
         return new Entry(name, analyst, Status.COMPLETE, rows, atSeconds, null, runs);
     }
 
+    /** Once the night has ended nothing is running. */
+    Entry stopped() {
+        return status == Status.RUNNING ? new Entry(name, analyst, Status.WAITING, null, null, null, runs) : this;
+    }
+
     Entry failed(Failure why) {
         return new Entry(name, analyst, Status.FAILED, null, null, why, runs);
     }

@@ -91,6 +91,7 @@ final class Logbook {
                 ErrorCode.FAILED,
                 "%,d of %,d queries failed, and %s says why. Run the same command again to do what is missing."
                         .formatted(now.failed(), entries.size(), Summary.FILE)));
+        entries.replaceAll((name, entry) -> entry.stopped());
         return summary(Entry.Status.FAILED, why, now.seconds());
     }
 

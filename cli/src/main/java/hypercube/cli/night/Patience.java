@@ -58,6 +58,10 @@ final class Patience {
         return halt == null && worthIt ? Optional.of(pause) : Optional.empty();
     }
 
+    synchronized void interrupted() {
+        halt = new Failure(ErrorCode.CANCELLED, "The night was interrupted. Run the same command again to go on.");
+    }
+
     /** Why no query should be started any more. */
     synchronized Optional<Failure> halt() {
         return Optional.ofNullable(halt);

@@ -40,7 +40,7 @@ final class Runner {
 
     /** Empty if the query is not to be run, because its result is there already or because it is bad. */
     Optional<Task> check(Assignment assignment, Gateways gateways) {
-        return persist(assignment.name(), () -> {
+        return persist(assignment.name(), gateways, () -> {
             var task = assignment.read();
             if (adopt(task, gateways)) {
                 return null;
@@ -51,9 +51,9 @@ final class Runner {
     }
 
     void run(Task task, Gateways gateways) {
-        persist(task.name(), () -> {
+        persist(task.name(), gateways, () -> {
             try {
-                runOnce(task, gateways.current());
+                runOnce(task, gateways);
             } catch (CodedException failed) {
                 if (failed.code() != ErrorCode.OUTPUT_EXISTS || !adopt(task, gateways)) {
                     throw failed;
@@ -68,7 +68,7 @@ final class Runner {
         progress.note(name + " failed: " + why.message());
     }
 
-    private <T> Optional<T> persist(String name, Supplier<T> step) {
+    private <T> Optional<T> persist(String name, Gateways gateways, Supplier<T> step) {
         var failures = new ArrayList<Failure>();
         while (halt().isEmpty()) {
             try {
@@ -77,6 +77,10 @@ final class Runner {
                 return result;
             } catch (RuntimeException thrown) {
                 failures.add(Failure.of(thrown));
+            }
+            if (gateways.isClosed()) {
+                patience.interrupted();
+                break;
             }
             var pause = patience.pauseAfter(failures);
             if (pause.isEmpty()) {
@@ -88,7 +92,8 @@ final class Runner {
         return Optional.empty();
     }
 
-    private void runOnce(Task task, Gateway gateway) {
+    private void runOnce(Task task, Gateways gateways) {
+        var gateway = gateways.current();
         var query = Query.of(task.sql()).with("analyst", task.analyst());
         var run = Run.begun(query.id(), gateway.name());
         logbook.record(task.name(), run);
@@ -98,7 +103,13 @@ final class Runner {
         } catch (RuntimeException thrown) {
             var failure = Failure.of(thrown);
             logbook.record(task.name(), run.ended(ledgerOf(query, gateway), System.currentTimeMillis(), failure));
-            throw failure.exception();
+            if (failure.code() == ErrorCode.TOO_FEW_WORKERS) {
+                gateways.moveOnFrom(gateway, failure.message());
+            }
+            // Unlike a refusal this counts against the query, lest one that brings gateways down be run for ever.
+            throw failure.code() == ErrorCode.GATEWAY_UNAVAILABLE
+                    ? new CodedException(ErrorCode.WORKERS_LOST, failure.message())
+                    : failure.exception();
         }
     }
 
