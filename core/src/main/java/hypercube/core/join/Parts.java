@@ -1,0 +1,14 @@
+package hypercube.core.join;
+
+import java.io.Serializable;
+
+/**
+ * Some of a cell's work. The rows of the first atom fall into classes by their hash, and a slice takes a range of those.
+ * It gives the same tuples wherever it runs, in whatever order the rows arrived.
+ */
+public record Parts(int from, int to) implements Serializable {
+    static final int BITS = 8;
+
+    public static final int COUNT = 1 << BITS;
+    public static final Parts ALL = new Parts(0, COUNT);
+}

@@ -1,0 +1,164 @@
+package hypercube.core.plan;
+
+import hypercube.core.query.Query;
+import hypercube.core.route.Axis;
+import hypercube.core.route.Buckets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Shares made concrete for the data: each dimension's buckets or bands, and the load that they really give. */
+final class Cuts {
+    /** A party's hold on a dimension of keys, which is one side of the blocks that its heavy slots get. */
+    record Side(int party, Layout.Hold hold) {}
+
+    private final Shares shares;
+    private final Layout layout;
+    private final Facts facts;
+    private final Means means;
+    private final Map<Integer, Buckets> buckets = new HashMap<>();
+    private final Map<Integer, double[]> bandCuts = new HashMap<>();
+    /** By dimension, how many times heavier it makes the busiest cell than the shares alone say. */
+    private final double[] inflation;
+
+    private double unsplitPair;
+
+    static Cuts of(Shares shares, Means means) {
+        HeavyPairs.Found pairs = means.skew() ? HeavyPairs.in(shares) : HeavyPairs.Found.NONE;
+        var whole = new Cuts(shares, means, List.of());
+        if (pairs.demands().isEmpty()) {
+            return whole;
+        }
+        whole.unsplitPair = pairs.rows();
+        var split = new Cuts(shares, means, pairs.demands());
+        boolean met = pairs.demands().stream().allMatch(demand -> split.spreads(new Side(demand.party(), demand.hold())));
+        return met && split.load() < whole.load() ? split : whole;
+    }
+
+    private Cuts(Shares shares, Means means, List<HeavyPairs.Demand> demands) {
+        this.shares = shares;
+        this.layout = shares.layout();
+        this.facts = shares.facts();
+        this.means = means;
+        this.inflation = new double[layout.dimensions().size()];
+        for (int index = 0; index < inflation.length; index++) {
+            Dimension dimension = layout.dimensions().get(index);
+            double excess = dimension instanceof Dimension.Keys
+                    ? deal(index, demands)
+                    : dimension instanceof Dimension.Bands bands ? cut(index, bands) : 0;
+            inflation[index] = 1 + excess / shares.load();
+        }
+    }
+
+    Shares shares() {
+        return shares;
+    }
+
+    double load() {
+        return Arrays.stream(inflation).reduce(shares.load(), (load, factor) -> load * factor) + unsplitPair;
+    }
+
+    /** The dimension whose skew costs the most, if that is worth trying a smaller share for. */
+    Optional<Integer> mostInflated() {
+        return IntStream.range(0, inflation.length)
+                .filter(dimension -> inflation[dimension] > 1.05 && shares.shares()[dimension] > 1)
+                .boxed()
+                .max((left, right) -> Double.compare(inflation[left], inflation[right]));
+    }
+
+    /** The share, which for bands may have come out smaller than asked. */
+    int share(int dimension) {
+        return bandCuts.containsKey(dimension) ? bandCuts.get(dimension).length + 1 : shares.shares()[dimension];
+    }
+
+    Axis axis(int party, Layout.Hold hold, int refinement) {
+        Dimension dimension = layout.dimensions().get(hold.dimension());
+        if (dimension instanceof Dimension.Keys) {
+            int side = sides(hold.dimension()).indexOf(new Side(party, hold));
+            return new Axis.Hashed(hold.column(), buckets.get(hold.dimension()), side, refinement);
+        }
+        return dimension instanceof Dimension.Bands bands
+                ? new Axis.Banded(bands.band(), bandCuts.get(hold.dimension()))
+                : new Axis.Spread(share(hold.dimension()));
+    }
+
+    Optional<Buckets> buckets(int dimension) {
+        return Optional.ofNullable(buckets.get(dimension));
+    }
+
+    List<Side> sides(int dimension) {
+        List<Side> sides = new ArrayList<>();
+        shares.parties().forEach(party -> layout.parties().get(party).holds().stream()
+                .filter(hold -> hold.dimension() == dimension)
+                .forEach(hold -> sides.add(new Side(party, hold))));
+        return sides;
+    }
+
+    private double deal(int dimension, List<HeavyPairs.Demand> demands) {
+        int share = shares.shares()[dimension];
+        if (share == 1 || !means.skew()) {
+            buckets.put(dimension, Buckets.plain(share));
+            return 0;
+        }
+        List<Side> sides = sides(dimension);
+        double[][] weights = new double[sides.size()][];
+        boolean[] spreads = new boolean[sides.size()];
+        for (int index = 0; index < weights.length; index++) {
+            Side side = sides.get(index);
+            double scale = shares.load(side.party) * share;
+            double[] fractions = facts.slotFractions(shares.atoms(side.party), side.hold.column());
+            weights[index] = Arrays.stream(fractions).map(fraction -> fraction * scale).toArray();
+            spreads[index] = spreads(side);
+        }
+        Map<Integer, int[]> leastSides = new HashMap<>();
+        for (HeavyPairs.Demand demand : demands) {
+            int side = sides.indexOf(new Side(demand.party(), demand.hold()));
+            if (side >= 0 && spreads[side]) {
+                int[] least = leastSides.computeIfAbsent(
+                        demand.slot(), slot -> sides.stream().mapToInt(any -> 1).toArray());
+                int others = IntStream.of(least).reduce(1, Math::multiplyExact) / least[side];
+                least[side] = Math.max(least[side], Math.min(demand.pieces(), share / others));
+            }
+        }
+        var balance = new Balance(share, weights, spreads, leastSides);
+        Balance.Dealt dealt = means.eager() ? balance.eager() : balance.best();
+        buckets.put(dimension, dealt.buckets());
+        return dealt.excess();
+    }
+
+    /**
+     * A side may spread only if, at each of the dimension's variables, exactly one atom stands on it. Two atoms on one
+     * side would miss each other, and a side without an atom would find every tuple once for each place along it.
+     */
+    private boolean spreads(Side side) {
+        long covered = IntStream.of(Query.members(shares.atoms(side.party)))
+                .map(atom -> layout.coordinate(atom, side.hold))
+                .distinct()
+                .count();
+        int width = layout.width(side.hold.dimension());
+        return covered == width && Long.bitCount(shares.atoms(side.party)) == width;
+    }
+
+    private double cut(int dimension, Dimension.Bands bands) {
+        int[] holders = sides(dimension).stream().mapToInt(Side::party).toArray();
+        int share = shares.shares()[dimension];
+        if (share == 1) {
+            bandCuts.put(dimension, new double[0]);
+            return 0;
+        }
+        List<Reaches> reaches = IntStream.of(holders)
+                .mapToObj(party -> facts.reaches(shares.atoms(party), bands.band()))
+                .toList();
+        double[] unbanded = IntStream.of(holders)
+                .mapToDouble(party -> shares.load(party) / Shares.fraction(facts, layout, party, dimension, share))
+                .toArray();
+        Reaches all = Reaches.blend(reaches, unbanded);
+        bandCuts.put(dimension, all.cuts(share));
+        return all.fraction(bandCuts.get(dimension)) * Arrays.stream(unbanded).sum()
+                - IntStream.of(holders).mapToDouble(shares::load).sum();
+    }
+}

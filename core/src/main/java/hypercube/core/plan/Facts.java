@@ -1,0 +1,121 @@
+package hypercube.core.plan;
+
+import hypercube.core.query.Query;
+import hypercube.core.route.Band;
+import hypercube.core.survey.Profile;
+import hypercube.core.survey.Sample;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** What the survey's profiles say about sets of atoms that travel together. */
+final class Facts {
+    private final Query query;
+    private final List<Profile> profiles;
+    private final Map<Long, List<Part>> unions = new HashMap<>();
+    private final Map<List<Object>, Reaches> reaches = new HashMap<>();
+
+    /** The rows of an atom that no larger atom of the set has, and the entries of its sample that stand for them. */
+    private record Part(int atom, double rows, int[] entries) {}
+
+    Facts(Query query, List<Profile> profiles) {
+        this.query = query;
+        this.profiles = profiles;
+    }
+
+    Query query() {
+        return query;
+    }
+
+    Profile profile(int atom) {
+        return profiles.get(atom);
+    }
+
+    /** The rows that serve any of the atoms. */
+    double rows(long atoms) {
+        return union(atoms).stream().mapToDouble(Part::rows).sum();
+    }
+
+    double rowBytes(long atoms) {
+        return IntStream.of(Query.members(atoms))
+                .mapToDouble(atom -> profile(atom).rowBytes())
+                .max()
+                .orElseThrow();
+    }
+
+    /** The fraction of those rows in each slot, by a key column that all the atoms have. */
+    double[] slotFractions(long atoms, int column) {
+        double[] fractions = null;
+        double rows = rows(atoms);
+        for (Part part : union(atoms)) {
+            long[] slots = profile(part.atom).tallies().get(position(part.atom, column)).slots();
+            double scale = part.rows / rows / profile(part.atom).rows();
+            fractions = fractions == null ? new double[slots.length] : fractions;
+            for (int slot = 0; slot < slots.length; slot++) {
+                fractions[slot] += scale * slots[slot];
+            }
+        }
+        return fractions;
+    }
+
+    int position(int atom, int column) {
+        return query.atom(atom).keys().stream().map(key -> key.column()).toList().indexOf(column);
+    }
+
+    /** For each of those rows, the interval of the band's anchor that it reaches for any of the atoms. */
+    Reaches reaches(long atoms, Band band) {
+        return reaches.computeIfAbsent(List.of(atoms, band.anchor()), key -> Reaches.blend(
+                union(atoms).stream().map(part -> reaches(atoms, band, part)).toList(),
+                union(atoms).stream().mapToDouble(Part::rows).toArray()));
+    }
+
+    private Reaches reaches(long atoms, Band band, Part part) {
+        Sample sample = profile(part.atom).sample();
+        double[] lows = new double[part.entries.length];
+        double[] highs = new double[part.entries.length];
+        Arrays.fill(lows, Double.POSITIVE_INFINITY);
+        Arrays.fill(highs, Double.NEGATIVE_INFINITY);
+        for (int atom : Query.members(lows.length == 0 ? 0 : atoms)) {
+            Band.Reach reach = band.reaches().get(atom);
+            long[] lowWords = sample.column(reach.lowColumn());
+            long[] highWords = sample.column(reach.highColumn());
+            for (int i = 0; i < lows.length; i++) {
+                int entry = part.entries[i];
+                if (atom == part.atom || Query.has(sample.mask(entry), atom)) {
+                    lows[i] = Math.min(lows[i], reach.low(lowWords[entry]));
+                    highs[i] = Math.max(highs[i], Math.max(lows[i], reach.high(highWords[entry])));
+                }
+            }
+        }
+        return new Reaches(lows, highs);
+    }
+
+    private List<Part> union(long atoms) {
+        return unions.computeIfAbsent(atoms, this::parts);
+    }
+
+    private List<Part> parts(long atoms) {
+        List<Part> parts = new ArrayList<>();
+        long larger = 0;
+        for (int atom : IntStream.of(Query.members(atoms))
+                .boxed()
+                .sorted(Comparator.comparingDouble(atom -> -profile(atom).rows()))
+                .toList()) {
+            Sample sample = profile(atom).sample();
+            long taken = larger;
+            int[] entries = IntStream.range(0, sample.size())
+                    .filter(entry -> (sample.mask(entry) & taken) == 0)
+                    .toArray();
+            double own = larger == 0 ? 1 : (double) entries.length / Math.max(1, sample.size());
+            if (own > 0) {
+                parts.add(new Part(atom, own * profile(atom).rows(), entries));
+            }
+            larger |= 1L << atom;
+        }
+        return parts;
+    }
+}

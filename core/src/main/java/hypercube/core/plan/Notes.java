@@ -1,0 +1,160 @@
+package hypercube.core.plan;
+
+import hypercube.core.query.Query;
+import hypercube.core.route.Buckets;
+import hypercube.core.survey.Tally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Says in plain words what a plan does beyond the textbook, what each means saves, and what would save more. */
+final class Notes {
+    private static final int MAX_NAMED = 8;
+    private static final double COSTLY_ROWS = 1e6;
+
+    private final Cuts cuts;
+    private final Shares shares;
+    private final Facts facts;
+    private final Query query;
+    private final Ordering ordering;
+    private final List<String> notes = new ArrayList<>();
+
+    Notes(Cuts cuts, Ordering ordering) {
+        this.cuts = cuts;
+        this.shares = cuts.shares();
+        this.facts = shares.facts();
+        this.query = facts.query();
+        this.ordering = ordering;
+    }
+
+    List<String> all() {
+        savings();
+        IntStream.range(0, shares.shares().length).forEach(this::heavyValues);
+        advice();
+        return notes;
+    }
+
+    private void savings() {
+        Layout layout = shares.layout();
+        List<String> bands = IntStream.range(0, shares.shares().length)
+                .filter(index -> layout.dimensions().get(index) instanceof Dimension.Bands && cuts.share(index) > 1)
+                .mapToObj(index -> ((Dimension.Bands) layout.dimensions().get(index)).band().anchor().name())
+                .toList();
+        boolean shared = layout.parties().size() < query.size();
+        if (bands.isEmpty() && !shared) {
+            return;
+        }
+        int cells = (int) shares.cells();
+        double rows = ShareSearch.best(facts, new Layouts(facts, List.of()).separate(), cells).load() * cells;
+        if (!bands.isEmpty()) {
+            double banded = shared
+                    ? ShareSearch.best(facts, Layout.separate(query, unfolded(layout)), cells).load() * cells
+                    : shares.rows();
+            notes.add("Bands of %s send a row only where it can meet the others: %s."
+                    .formatted(String.join(" and ", bands), saving(rows, banded)));
+            rows = banded;
+        }
+        if (shared) {
+            notes.add("Folding sends a row to a cell once, however many atoms use it there: %s."
+                    .formatted(saving(rows, shares.rows())));
+        }
+    }
+
+    private static List<Dimension> unfolded(Layout layout) {
+        List<Dimension> dimensions = new ArrayList<>();
+        for (Dimension dimension : layout.dimensions()) {
+            if (dimension instanceof Dimension.Keys keys) {
+                keys.variables().forEach(variable -> dimensions.add(new Dimension.Keys(List.of(variable))));
+            } else {
+                dimensions.add(dimension);
+            }
+        }
+        return dimensions;
+    }
+
+    private static String saving(double before, double after) {
+        return "about %,.0f rows instead of %,.0f".formatted(after, before);
+    }
+
+    private void heavyValues(int dimension) {
+        if (cuts.share(dimension) == 1 || cuts.buckets(dimension).isEmpty()) {
+            return;
+        }
+        Buckets buckets = cuts.buckets(dimension).get();
+        List<Cuts.Side> sides = cuts.sides(dimension);
+        int named = 0;
+        for (Buckets.Split split : buckets.splits().subList(0, Math.min(MAX_NAMED, buckets.splits().size()))) {
+            String spread = IntStream.range(0, sides.size())
+                    .filter(side -> split.sides()[side] > 1)
+                    .mapToObj(side -> "%s %d ways".formatted(atomName(sides.get(side)), split.sides()[side]))
+                    .collect(Collectors.joining(" and "));
+            notes.add("%s: split over %d buckets, spreading %s and copying the other atoms' matches."
+                    .formatted(describe(sides, split.slot()), split.block().length, spread));
+            named++;
+        }
+        if (buckets.splits().size() > named) {
+            notes.add("%,d more heavy values are split likewise.".formatted(buckets.splits().size() - named));
+        }
+        for (int slot = 0; slot < tally(sides.get(0)).slots().length && named < MAX_NAMED; slot++) {
+            boolean weighed = buckets.bySlot().length == tally(sides.get(0)).slots().length;
+            if (weighed && buckets.bySlot()[slot] >= 0 && fraction(heaviest(sides, slot), slot) > 0.01) {
+                notes.add(describe(sides, slot) + ": it fits one bucket, which gets fewer other values.");
+                named++;
+            }
+        }
+    }
+
+    private String describe(List<Cuts.Side> sides, int slot) {
+        Cuts.Side side = heaviest(sides, slot);
+        int atom = atom(side);
+        int position = facts.position(atom, side.hold().column());
+        String value = tally(side).name(slot).map(name -> "Heavy value " + name).orElse("A heavy value");
+        String variable = query.variables().get(query.atom(atom).keys().get(position).variable());
+        return "%s of %s is in %.2f%% of %s".formatted(value, variable, 100 * fraction(side, slot), atomName(side));
+    }
+
+    private Cuts.Side heaviest(List<Cuts.Side> sides, int slot) {
+        Cuts.Side heaviest = sides.get(0);
+        for (Cuts.Side side : sides) {
+            heaviest = tally(side).slots()[slot] > tally(heaviest).slots()[slot] ? side : heaviest;
+        }
+        return heaviest;
+    }
+
+    private double fraction(Cuts.Side side, int slot) {
+        long rows = tally(side).slots()[slot];
+        return rows < 2 ? 0 : rows / facts.profile(atom(side)).rows();
+    }
+
+    private Tally tally(Cuts.Side side) {
+        return facts.profile(atom(side)).tallies().get(facts.position(atom(side), side.hold().column()));
+    }
+
+    private int atom(Cuts.Side side) {
+        return Long.numberOfTrailingZeros(shares.atoms(side.party()));
+    }
+
+    private String atomName(Cuts.Side side) {
+        return query.atom(atom(side)).name();
+    }
+
+    private void advice() {
+        if (shares.rows() < COSTLY_ROWS) {
+            return;
+        }
+        double once = shares.parties()
+                .mapToDouble(party -> facts.rows(shares.atoms(party)))
+                .sum();
+        boolean banded = shares.layout().dimensions().stream().anyMatch(Dimension.Bands.class::isInstance);
+        if (!banded && shares.rows() > 6 * once) {
+            notes.add(("Advice: keeping all the tables within a narrow window of one time or amount, as in t3.ts <= t1.ts"
+                            + " + INTERVAL 1 DAY after t1.ts < t2.ts < t3.ts, could ship up to %.0f times fewer rows.")
+                    .formatted(shares.rows() / (2 * once)));
+        }
+        if (shares.rows() > 4 * ordering.pairwiseRows()) {
+            notes.add("Advice: one round suits this join badly. Pair by pair it may ship only %,.0f rows; try --pairwise."
+                    .formatted(ordering.pairwiseRows()));
+        }
+    }
+}

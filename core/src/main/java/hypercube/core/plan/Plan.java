@@ -1,0 +1,16 @@
+package hypercube.core.plan;
+
+import hypercube.core.join.JoinOrder;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How a block will run.
+ *
+ * @param shares by the names of the grid's dimensions
+ * @param workNanos a rough forecast of the cells' work, for deciding how finely to slice it
+ * @param piecewise whether a cell is too large for memory, and so is joined one refined part at a time
+ * @param notes what was done and what it saved, in an analyst's words
+ */
+public record Plan(
+        Grid grid, JoinOrder order, Map<String, Integer> shares, double workNanos, boolean piecewise, List<String> notes) {}

@@ -1,0 +1,206 @@
+package hypercube.core.plan;
+
+import hypercube.core.join.Index;
+import hypercube.core.query.Query;
+import hypercube.core.survey.Profile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Chooses a block's routing. Each {@link Layout} gets its best shares from {@link ShareSearch}; the close contenders
+ * are cut to fit the data's skew; and the cheapest wins.
+ */
+public final class Planner {
+    private static final double SHIP_NANOS = 100;
+    private static final double VISIT_NANOS = 30;
+    private static final double STEP_NANOS = 30;
+    private static final double REQUEST_NANOS = 100_000;
+    private static final double CELL_NANOS = 5e6;
+    /** A cell with more of the rows than this could not be fetched again within the ledger's slack. */
+    private static final double MOST_IN_ONE_CELL = 0.45;
+
+    private static final double WORTH_SHARING_AFTER_LOSS_ROWS = 300_000;
+
+    private final Query query;
+    private final Facts facts;
+    private final Means means;
+    private final Capacity capacity;
+    private final Layouts layouts;
+    private final Ordering ordering;
+
+    public Planner(Query query, List<Profile> profiles, Means means, Capacity capacity) {
+        this.query = query;
+        this.facts = new Facts(query, profiles);
+        this.means = means;
+        this.capacity = capacity;
+        this.layouts = new Layouts(facts, means.bands() ? BandChoice.among(facts) : List.of());
+        this.ordering = new Ordering(facts);
+    }
+
+    /** What the plain HyperCube ships to this many workers, for atoms of these sizes. */
+    public static double textbookRows(Query query, double[] rows, int workers) {
+        var sizes = new Facts(query, Arrays.stream(rows).mapToObj(Profile::ofSize).toList());
+        return ShareSearch.best(sizes, new Layouts(sizes, List.of()).separate(), workers).rows();
+    }
+
+    /** About what {@link #plan} would ship, found quickly. */
+    public double bytes() {
+        return contenders(capacity.nominalWorkers()).get(0).bytes();
+    }
+
+    public Plan plan() {
+        List<Shares> contenders = gridSizes()
+                .mapToObj(this::contenders)
+                .min(Comparator.comparingDouble(some -> cost(some.get(0))))
+                .orElseThrow();
+        Cuts best = null;
+        for (Shares shares : means.eager() ? List.of(fanciest(contenders)) : contenders) {
+            if (best == null || cost(shares) < cost(best)) {
+                Cuts cuts = fitted(shares);
+                best = best == null || cost(cuts) < cost(best) ? cuts : best;
+            }
+        }
+        Shares shares = best.shares();
+        return new Plan(
+                new Grid(best, refinement(shares)),
+                ordering.best(shares),
+                namedShares(best),
+                workNanos(shares),
+                !fits(shares),
+                new Notes(best, ordering).all());
+    }
+
+    private IntStream gridSizes() {
+        if (capacity.workers().isPresent()) {
+            return capacity.workers().stream();
+        }
+        int machines = capacity.machines();
+        return IntStream.concat(
+                        IntStream.iterate(machines, size -> size > 0, size -> size > 4 ? size / 2 : size - 1),
+                        IntStream.of(2 * machines, 4 * machines))
+                .distinct();
+    }
+
+    /** Each layout with its best shares, the cheapest first. */
+    private List<Shares> contenders(int cells) {
+        List<Shares> all = new ArrayList<>();
+        all.add(ShareSearch.best(facts, layouts.separate(), cells));
+        if (means.fold()) {
+            Stream.concat(layouts.merged(all.get(0)).stream(), layouts.folded().stream())
+                    .forEach(layout -> all.add(ShareSearch.best(facts, layout, cells)));
+        }
+        all.sort(Comparator.comparingDouble(this::cost));
+        return all;
+    }
+
+    /** The most folded contender, with cells taken from the keys so that bands get some. */
+    private Shares fanciest(List<Shares> contenders) {
+        Layout layout = contenders.stream()
+                .map(Shares::layout)
+                .max(Comparator.comparingLong((Layout any) -> Long.bitCount(any.core())))
+                .orElseThrow();
+        int cells = capacity.nominalWorkers();
+        int[] caps = layout.dimensions().stream()
+                .mapToInt(dimension -> dimension instanceof Dimension.Bands ? 1 : cells)
+                .toArray();
+        int bands = (int) IntStream.of(caps).filter(cap -> cap == 1).count();
+        int each = (int) Math.min(4, Math.pow(cells, 1.0 / (bands + 1)));
+        int[] shares = ShareSearch.best(facts, layout, cells / (int) Math.pow(each, bands), caps).shares();
+        Arrays.setAll(shares, dimension -> caps[dimension] == 1 ? each : shares[dimension]);
+        return new Shares(facts, layout, shares);
+    }
+
+    /** A variable whose heavy values cost many copies may do better with a smaller share, so that is tried too. */
+    private Cuts fitted(Shares first) {
+        Cuts best = Cuts.of(first, means);
+        int cells = Math.max(capacity.workers().orElse(1), (int) first.cells());
+        int[] caps = IntStream.of(first.shares()).map(share -> cells).toArray();
+        Cuts latest = best;
+        for (int round = 0; round < 12 && !means.eager(); round++) {
+            Optional<Integer> worst = latest.mostInflated();
+            if (worst.isEmpty()) {
+                break;
+            }
+            caps[worst.get()] = latest.shares().shares()[worst.get()] / 2;
+            Shares shares = ShareSearch.best(facts, first.layout(), cells, caps);
+            if (cost(shares) >= cost(best)) {
+                break;
+            }
+            latest = Cuts.of(shares, means);
+            best = cost(latest) < cost(best) ? latest : best;
+        }
+        return best;
+    }
+
+    private double cost(Cuts cuts) {
+        return cost(cuts.shares()) * cuts.load() / cuts.shares().load();
+    }
+
+    /**
+     * For given workers, the busiest one's rows. Otherwise time: the query's own, and what it takes from the others
+     * that are running, which is why a query in the night gets a smaller grid than it would alone.
+     */
+    private double cost(Shares shares) {
+        boolean refinable = shares.layout().dimensions().stream().anyMatch(Dimension.Keys.class::isInstance);
+        double stuck = fits(shares) || refinable || query.variables().isEmpty() ? 1 : 100;
+        if (capacity.workers().isPresent()) {
+            return stuck * shares.load() * (1 + 1e-6 * shares.layout().parties().size());
+        }
+        double work = workNanos(shares);
+        double busiest = shares.load() / shares.rows();
+        double waves = Math.ceil((double) shares.cells() / capacity.machines());
+        double time = work * busiest * waves + work / capacity.machines() * (capacity.queries() - 0.75);
+        double exposed = capacity.machines() >= 3 && busiest > MOST_IN_ONE_CELL ? 1000 * busiest : 1;
+        return time * stuck * exposed * (fits(shares) ? 1 : 2);
+    }
+
+    private double workNanos(Shares shares) {
+        double requests = capacity.machines() * Math.min(4.0, shares.layout().parties().size());
+        return SHIP_NANOS * shares.rows()
+                + VISIT_NANOS * shares.visits()
+                + STEP_NANOS * ordering.steps()
+                + shares.cells() * (CELL_NANOS + REQUEST_NANOS * requests);
+    }
+
+    private boolean fits(Shares shares) {
+        double atOnce = capacity.workers().isEmpty()
+                ? 1
+                : Math.min(capacity.cores(), Math.ceil((double) shares.cells() / capacity.machines()));
+        return cellBytes(shares) * atOnce <= capacity.memoryBytes();
+    }
+
+    private double cellBytes(Shares shares) {
+        return shares.parties()
+                .mapToDouble(party -> shares.load(party)
+                        * (facts.rowBytes(shares.atoms(party)) + Index.ROW_BYTES * Math.min(3, shares.uses(party))))
+                .sum();
+    }
+
+    private int[] refinement(Shares shares) {
+        if (!fits(shares)) {
+            return Refinement.of(shares, capacity.memoryBytes() / (2 * capacity.cores() * cellBytes(shares)), 4096);
+        }
+        boolean worthSharing = capacity.machines() > 3
+                && capacity.queries() == 1
+                && (shares.load() >= WORTH_SHARING_AFTER_LOSS_ROWS || means.eager());
+        return Refinement.of(shares, worthSharing ? 0 : 1, capacity.machines() < 16 ? 8 : 32);
+    }
+
+    private Map<String, Integer> namedShares(Cuts cuts) {
+        Map<String, Integer> named = new LinkedHashMap<>();
+        query.variables().forEach(variable -> named.put(variable, 1));
+        List<Dimension> dimensions = cuts.shares().layout().dimensions();
+        IntStream.range(0, dimensions.size())
+                .filter(dimension -> cuts.share(dimension) > 1)
+                .forEach(dimension ->
+                        dimensions.get(dimension).names(query).forEach(name -> named.put(name, cuts.share(dimension))));
+        return named;
+    }
+}

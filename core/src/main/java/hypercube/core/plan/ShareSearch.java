@@ -1,0 +1,158 @@
+package hypercube.core.plan;
+
+import java.util.Arrays;
+
+/**
+ * The shares optimiser: the integer shares that leave the busiest cell the fewest rows.
+ *
+ * <p>A cell gets, of each party's rows, the product of the fractions that the dimensions leave it. The search fixes one
+ * share at a time, and abandons a branch that could not win even if each party had all the remaining cells to itself.
+ * Of the shares that leave the same room for the rest it tries only the largest, so a level has about twice the square
+ * root of the cells as branches. It is exact unless it runs out of steps, which takes a dozen variables or so; a greedy
+ * first answer covers that.
+ */
+final class ShareSearch {
+    private static final int MAX_STEPS = 8_000_000;
+    /** Of two grids with the same load, the smaller ships less. */
+    private static final double TIE = 1 + 1e-9;
+
+    private final Facts facts;
+    private final Layout layout;
+    private final int[] caps;
+    private final int parties;
+    /** By dimension, share and party; filled when first needed. */
+    private final double[][][] fractions;
+    /** By party, the last dimension that it holds. */
+    private final int[] lastHeld;
+
+    private final int[] shares;
+    private int[] best;
+    private double bestLoad;
+    private long steps;
+
+    /** @param caps the largest share that each dimension may have */
+    static Shares best(Facts facts, Layout layout, int cells, int[] caps) {
+        var search = new ShareSearch(facts, layout, cells, caps);
+        double[] rows = new double[search.parties];
+        Arrays.setAll(rows, party -> facts.rows(layout.parties().get(party).atoms()));
+        search.climb(rows, cells);
+        search.descend(0, rows, cells);
+        search.shrink();
+        return new Shares(facts, layout, search.best);
+    }
+
+    static Shares best(Facts facts, Layout layout, int cells) {
+        int[] caps = new int[layout.dimensions().size()];
+        Arrays.fill(caps, cells);
+        return best(facts, layout, cells, caps);
+    }
+
+    private ShareSearch(Facts facts, Layout layout, int cells, int[] caps) {
+        this.facts = facts;
+        this.layout = layout;
+        this.caps = caps;
+        this.parties = layout.parties().size();
+        this.fractions = new double[caps.length][cells + 2][];
+        this.lastHeld = layout.parties().stream()
+                .mapToInt(party -> party.holds().stream().mapToInt(Layout.Hold::dimension).max().orElse(-1))
+                .toArray();
+        this.shares = new int[caps.length];
+    }
+
+    private void descend(int dimension, double[] loads, int room) {
+        double bound = 0;
+        for (int party = 0; party < parties; party++) {
+            boolean open = lastHeld[party] >= dimension;
+            bound += !open ? loads[party] : layout.isFolded(dimension) ? 0 : loads[party] / room;
+        }
+        steps += parties;
+        if (bound * TIE >= bestLoad || steps > MAX_STEPS) {
+            return;
+        }
+        if (dimension == shares.length || room == 1) {
+            Arrays.fill(shares, dimension, shares.length, 1);
+            offer(Arrays.stream(loads).sum());
+            return;
+        }
+        int most = Math.min(room, caps[dimension]);
+        double[] next = new double[parties];
+        boolean last = dimension == shares.length - 1 && !layout.isFolded(dimension);
+        for (int share = last ? most : 1; share <= most && layout.cells(dimension, share) <= room; share++) {
+            if (!layout.isFolded(dimension)) {
+                share = Math.min(most, room / (room / share));
+            }
+            double[] fraction = fractions(dimension, share);
+            for (int party = 0; party < parties; party++) {
+                next[party] = loads[party] * fraction[party];
+            }
+            shares[dimension] = share;
+            descend(dimension + 1, next, room / layout.cells(dimension, share));
+        }
+    }
+
+    /** Keeps raising the share that saves the most for the cells that it takes. */
+    private void climb(double[] rows, int cells) {
+        Arrays.fill(shares, 1);
+        double[] loads = rows.clone();
+        for (long used = 1; ; ) {
+            int chosen = -1;
+            double bestGain = 0;
+            for (int dimension = 0; dimension < shares.length; dimension++) {
+                int share = shares[dimension];
+                long others = used / layout.cells(dimension, share);
+                if (share < caps[dimension] && others * layout.cells(dimension, share + 1) <= cells) {
+                    double saved = 0;
+                    for (int party = 0; party < parties; party++) {
+                        saved += loads[party] * (1 - step(dimension, party));
+                    }
+                    double gain = saved / Math.log((double) layout.cells(dimension, share + 1) * others / used);
+                    chosen = gain > bestGain ? dimension : chosen;
+                    bestGain = Math.max(gain, bestGain);
+                }
+            }
+            if (chosen < 0) {
+                break;
+            }
+            for (int party = 0; party < parties; party++) {
+                loads[party] *= step(chosen, party);
+            }
+            used = used / layout.cells(chosen, shares[chosen]) * layout.cells(chosen, ++shares[chosen]);
+        }
+        best = shares.clone();
+        bestLoad = Arrays.stream(loads).sum();
+    }
+
+    /** Halves any share whose second half buys nothing, as happens when bands are narrower than rows reach. */
+    private void shrink() {
+        for (int dimension = 0; dimension < best.length; dimension++) {
+            while (best[dimension] > 1) {
+                int[] fewer = best.clone();
+                fewer[dimension] /= 2;
+                if (new Shares(facts, layout, fewer).load() > bestLoad * TIE) {
+                    break;
+                }
+                best = fewer;
+            }
+        }
+    }
+
+    private double step(int dimension, int party) {
+        return fractions(dimension, shares[dimension] + 1)[party] / fractions(dimension, shares[dimension])[party];
+    }
+
+    private void offer(double load) {
+        if (load * TIE < bestLoad) {
+            bestLoad = load;
+            best = shares.clone();
+        }
+    }
+
+    private double[] fractions(int dimension, int share) {
+        if (fractions[dimension][share] == null) {
+            fractions[dimension][share] = new double[parties];
+            Arrays.setAll(
+                    fractions[dimension][share], party -> Shares.fraction(facts, layout, party, dimension, share));
+        }
+        return fractions[dimension][share];
+    }
+}

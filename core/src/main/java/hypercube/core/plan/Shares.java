@@ -1,0 +1,92 @@
+package hypercube.core.plan;
+
+import java.util.stream.IntStream;
+
+/** A layout with a share for each dimension, and what it costs if no value is heavy. */
+record Shares(Facts facts, Layout layout, int[] shares) {
+
+    long cells() {
+        return IntStream.range(0, shares.length)
+                .mapToLong(dimension -> layout.cells(dimension, shares[dimension]))
+                .reduce(1, Math::multiplyExact);
+    }
+
+    long points() {
+        return IntStream.range(0, shares.length)
+                .mapToLong(dimension -> (long) Math.pow(shares[dimension], layout.width(dimension)))
+                .reduce(1, Math::multiplyExact);
+    }
+
+    /** The rows of the busiest cell. */
+    double load() {
+        return parties().mapToDouble(this::load).sum();
+    }
+
+    double load(int party) {
+        double load = facts.rows(atoms(party));
+        for (int dimension = 0; dimension < shares.length; dimension++) {
+            load *= fraction(facts, layout, party, dimension, shares[dimension]);
+        }
+        return load;
+    }
+
+    double rows() {
+        return parties().mapToDouble(this::rows).sum();
+    }
+
+    double rows(int party) {
+        return cells() * tileRows(party) * (layout.core() == 0 ? 1 : layout.folding(shares[0]).meanTiles()[party]);
+    }
+
+    double bytes() {
+        return parties()
+                .mapToDouble(party -> rows(party) * facts.rowBytes(atoms(party)))
+                .sum();
+    }
+
+    double tileRows(int party) {
+        return load(party) / (layout.core() == 0 ? 1 : layout.folding(shares[0]).mostTiles()[party]);
+    }
+
+    /** The rows that all points index between them. Folding saves shipping these, and not looking at them. */
+    double visits() {
+        return parties()
+                .mapToDouble(party -> points() * tileRows(party) * uses(party))
+                .sum();
+    }
+
+    /** How many atoms an average row of the party serves. */
+    double uses(int party) {
+        double rows = 0;
+        for (long rest = atoms(party); rest != 0; rest &= rest - 1) {
+            rows += facts.rows(Long.lowestOneBit(rest));
+        }
+        return rows / Math.max(1, facts.rows(atoms(party)));
+    }
+
+    IntStream parties() {
+        return IntStream.range(0, layout.parties().size());
+    }
+
+    long atoms(int party) {
+        return layout.parties().get(party).atoms();
+    }
+
+    /** The fraction of a party's rows that one dimension leaves to the busiest cell. */
+    static double fraction(Facts facts, Layout layout, int party, int dimension, int share) {
+        Layout.Party members = layout.parties().get(party);
+        int held = 0;
+        for (Layout.Hold hold : members.holds()) {
+            held += hold.dimension() == dimension ? 1 : 0;
+        }
+        if (held == 0 || share == 1) {
+            return 1;
+        }
+        if (layout.isFolded(dimension)) {
+            return layout.folding(share).mostTiles()[party] / Math.pow(share, held);
+        }
+        return layout.dimensions().get(dimension) instanceof Dimension.Bands bands
+                ? facts.reaches(members.atoms(), bands.band()).fraction(share)
+                : 1.0 / share;
+    }
+}

@@ -1,0 +1,137 @@
+package hypercube.core.round;
+
+import hypercube.core.join.Parts;
+import hypercube.core.plan.Plan;
+import hypercube.core.route.Cell;
+import hypercube.core.shuffle.Manifest;
+import hypercube.core.shuffle.Slice;
+import hypercube.core.shuffle.TileTotals;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The work of a round that no attempt has yet taken, by the tiles that it needs. */
+final class Lots {
+    private final Plan plan;
+    private final TileTotals totals;
+    private final List<Lot> all = new ArrayList<>();
+    private final long[] cellRows;
+    /** Lots with slices waiting and nobody at work there, the largest first. Somebody must fetch each. */
+    private final NavigableSet<Lot> unattended =
+            new TreeSet<>(Comparator.comparingLong((Lot lot) -> -lot.rows()).thenComparingInt(lot -> lot.id));
+    /** The other lots with slices waiting. */
+    private final Set<Lot> attended = new LinkedHashSet<>();
+
+    private long owedRows;
+
+    Lots(Plan plan, TileTotals totals, int slicesPerCell) {
+        this.plan = plan;
+        this.totals = totals;
+        this.cellRows = new long[plan.grid().cells().size()];
+        for (int index = 0; index < cellRows.length; index++) {
+            Cell cell = plan.grid().cells().get(index).productive(totals.rows().values());
+            List<Cell> pieces = plan.piecewise() ? refine(cell) : List.of(cell);
+            if (cell.regions().isEmpty() || pieces.isEmpty()) {
+                continue;
+            }
+            Lot lot = add(index, cell);
+            cellRows[index] = lot.rows();
+            int count = Math.min(Parts.COUNT, (slicesPerCell - 1) / pieces.size() + 1);
+            for (Cell piece : pieces) {
+                for (int at = 0; at < count; at++) {
+                    var parts = new Parts(at * Parts.COUNT / count, (at + 1) * Parts.COUNT / count);
+                    lot.waiting.add(new Slice(piece, parts, pieces.size() > 1));
+                }
+            }
+            review(lot);
+        }
+    }
+
+    Lot get(int id) {
+        return all.get(id);
+    }
+
+    long[] cellRows() {
+        return cellRows;
+    }
+
+    int slices() {
+        return all.stream().mapToInt(lot -> lot.waiting.size()).sum();
+    }
+
+    Set<Lot> unattended() {
+        return unattended;
+    }
+
+    Set<Lot> attended() {
+        return attended;
+    }
+
+    /** What fetching all the unattended lots will cost. */
+    long owedRows() {
+        return owedRows;
+    }
+
+    /** Call after any change to a lot's waiting slices or workers. */
+    void review(Lot lot) {
+        owedRows -= unattended.remove(lot) ? lot.rows() : 0;
+        attended.remove(lot);
+        if (!lot.waiting.isEmpty()) {
+            (lot.workers == 0 ? unattended : attended).add(lot);
+            owedRows += lot.workers == 0 ? lot.rows() : 0;
+        }
+    }
+
+    /**
+     * Replaces an unattended lot by smaller ones that each fetch a part of its tiles, unless together they would
+     * fetch more than {@code extraRows} beyond it. Returns how many there are now.
+     */
+    int cut(Lot lot, long extraRows) {
+        Map<Cell, List<Parts>> waiting = new LinkedHashMap<>();
+        lot.waiting.stream()
+                .sorted(Comparator.comparingInt(slice -> slice.parts().from()))
+                .forEach(slice -> join(waiting.computeIfAbsent(slice.cell(), cell -> new ArrayList<>()), slice.parts()));
+        Map<Cell, List<Parts>> pieces = new LinkedHashMap<>();
+        waiting.forEach((cell, parts) -> refine(cell).forEach(piece -> pieces.put(piece, parts)));
+        long rows = pieces.keySet().stream().mapToLong(piece -> totals.rows().sum(piece.tiles())).sum();
+        if (pieces.size() < 2 || rows - lot.rows() > extraRows) {
+            return 1;
+        }
+        lot.waiting.clear();
+        review(lot);
+        pieces.forEach((piece, parts) -> {
+            Lot part = add(lot.cell, piece);
+            parts.forEach(some -> part.waiting.add(new Slice(piece, some, false)));
+            review(part);
+        });
+        return pieces.size();
+    }
+
+    private static void join(List<Parts> runs, Parts next) {
+        int last = runs.size() - 1;
+        if (last >= 0 && runs.get(last).to() == next.from()) {
+            runs.set(last, new Parts(runs.get(last).from(), next.to()));
+        } else {
+            runs.add(next);
+        }
+    }
+
+    private List<Cell> refine(Cell cell) {
+        return plan.grid().refine(cell).stream()
+                .map(piece -> piece.productive(totals.rows().values()))
+                .filter(piece -> !piece.regions().isEmpty())
+                .toList();
+    }
+
+    private Lot add(int index, Cell cell) {
+        var lot = new Lot(all.size(), index, Manifest.of(cell, totals));
+        all.add(lot);
+        return lot;
+    }
+}

@@ -1,0 +1,405 @@
+package hypercube.core.round;
+
+import hypercube.core.plan.Plan;
+import hypercube.core.report.BlockReport;
+import hypercube.core.shuffle.Slice;
+import hypercube.core.shuffle.TileTotals;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Decides who joins what. The host's tasks are only seats: wherever one is started, it asks here for slice after slice,
+ * and is given those whose tiles are on its executor. So slices stay with their tiles whatever the scheduler does.
+ *
+ * <p>Every slice is in the output exactly once, because of three rules.
+ *
+ * <ol>
+ *   <li>An attempt can finish only by being told that it is done, which <i>seals</i> its seat: every later attempt
+ *       there repeats the same slices.
+ *   <li>The slices of an attempt that ends unsealed wait again, and it is never told that it is done.
+ *   <li>The last seat is not sealed while any slice waits.
+ * </ol>
+ */
+public final class Placement {
+    private static final long REAP_EVERY_MILLIS = 50;
+    private static final long PATIENCE_MILLIS = 20_000;
+    private static final long WORTH_HELPING_MILLIS = 2_000;
+    private static final long URGENT_MILLIS = 10_000;
+    /** What help may add to the estimate unless it is urgent. */
+    private static final double SPARE = 0.08;
+
+    /** What the host knows. */
+    public interface Cluster {
+        long millis();
+
+        Set<String> executors();
+
+        /** Those of the tasks that it no longer counts as running, and whose output it will therefore not take. */
+        Set<Long> ended(Collection<Long> tasks);
+
+        /** Whether idle tasks may keep their slots, to be at hand for a loss. */
+        boolean hasSlotsToSpare();
+    }
+
+    private record Taken(Lot lot, Slice slice) {}
+
+    private static final class Seat {
+        Worker owner;
+        List<Taken> sealed;
+        int sealedStage;
+    }
+
+    private static final class Worker {
+        final Attempt attempt;
+        final List<Taken> taken = new ArrayList<>();
+        Lot lot;
+        long sinceMillis;
+        boolean fetching;
+        boolean duplicate;
+
+        Worker(Attempt attempt) {
+            this.attempt = attempt;
+        }
+    }
+
+    private final Cluster cluster;
+    private final Lots lots;
+    private final Ledger ledger;
+    private final Seat[] seats;
+    private final Map<Long, Worker> workers = new HashMap<>();
+    private final Set<Long> revoked = new HashSet<>();
+    private final List<BlockReport.Event> events = new ArrayList<>();
+    private final long[] cellMillis;
+    private final int slices;
+    private int unsealed;
+    private int busy;
+    private int finishedSlices;
+    private long usualFetchMillis;
+    private long startedMillis;
+    private long reapedMillis;
+    private long impatientMillis = Long.MAX_VALUE;
+    /** An attempt whose consumer stopped reading, as under a LIMIT that is met. Nothing more is needed while it stands. */
+    private Worker sufficient;
+
+    /** @param slots how many tasks could usefully run at once */
+    public Placement(Plan plan, TileTotals totals, int slicesPerCell, int slots, Cluster cluster) {
+        this.cluster = cluster;
+        this.lots = new Lots(plan, totals, slicesPerCell);
+        this.ledger = new Ledger(lots.owedRows());
+        this.cellMillis = new long[lots.cellRows().length];
+        this.slices = lots.slices();
+        this.unsealed = Math.max(1, Math.min(slots, slices));
+        this.seats = new Seat[unsealed];
+        Arrays.setAll(seats, seat -> new Seat());
+    }
+
+    public int seats() {
+        return seats.length;
+    }
+
+    /** Exact: what the cells fetch if nothing fails. */
+    public long estimatedRows() {
+        return ledger.estimate();
+    }
+
+    public long[] cellRows() {
+        return lots.cellRows();
+    }
+
+    public synchronized double progress() {
+        return unsealed == 0 ? 1 : Math.min(1, (double) finishedSlices / Math.max(1, slices));
+    }
+
+    public synchronized BlockReport report(int workerCount, int round, Map<String, Long> phaseMillis) {
+        return new BlockReport(
+                workerCount,
+                round,
+                ledger.rows(),
+                ledger.bytes(),
+                Arrays.stream(lots.cellRows()).boxed().toList(),
+                Arrays.stream(cellMillis).boxed().toList(),
+                phaseMillis,
+                List.copyOf(events));
+    }
+
+    public synchronized void note(String what) {
+        if (events.size() < 1000) {
+            events.add(new BlockReport.Event(cluster.millis(), what));
+        }
+    }
+
+    /** Finishes the attempt's slice, if it has one, and says what is next. {@code held} are its executor's lots. */
+    public synchronized Answer claim(Attempt attempt, Set<Integer> held) {
+        startedMillis = startedMillis == 0 ? cluster.millis() : startedMillis;
+        reap();
+        if (revoked.contains(attempt.task())) {
+            return new Answer.Revoked();
+        }
+        Worker worker = workers.computeIfAbsent(attempt.task(), task -> new Worker(attempt));
+        Seat seat = seats[attempt.seat()];
+        finishSlice(worker);
+        if (seat.sealed != null) {
+            // While a duplicate waited, the first attempt finished. The host will ask again only if it must.
+            return worker.duplicate ? dismiss(worker, new Answer.Decline()) : repeat(worker, seat, held);
+        }
+        if (seat.owner != null && seat.owner != worker) {
+            if (seat.owner != sufficient) {
+                worker.duplicate = true;
+                return waitAWhile();
+            }
+            revoke(sufficient);
+        }
+        seat.owner = worker;
+        return sufficient != null ? seal(worker, seat) : assign(worker, seat, held);
+    }
+
+    /** The attempt failed. Its executor keeps the lot that it was in. */
+    public synchronized void failed(Attempt attempt) {
+        Worker worker = workers.get(attempt.task());
+        if (worker != null) {
+            if (worker.lot != null) {
+                worker.lot.keeper = attempt.executor();
+            }
+            giveBack(List.of(worker));
+        }
+    }
+
+    /** The attempt succeeded without reading to the end. */
+    public synchronized void stoppedEarly(Attempt attempt) {
+        Worker worker = workers.remove(attempt.task());
+        if (worker != null) {
+            finishSlice(worker);
+            if (seats[attempt.seat()].owner == worker && sufficient == null) {
+                sufficient = worker;
+            } else if (seats[attempt.seat()].owner == worker) {
+                revoke(worker);
+            }
+        }
+    }
+
+    /** Charges rows that are fetched a second time because they arrived damaged. False if that cannot be afforded. */
+    public synchronized boolean refetch(String executor, long rows, long bytes) {
+        if (rows > slack()) {
+            return false;
+        }
+        ledger.charge(executor, rows, bytes);
+        return true;
+    }
+
+    private Answer assign(Worker worker, Seat seat, Set<Integer> held) {
+        for (int id : held) {
+            if (!lots.get(id).waiting.isEmpty()) {
+                return take(worker, lots.get(id), held);
+            }
+        }
+        boolean obliged = unsealed == 1;
+        Optional<Lot> next = lots.unattended().stream().findFirst();
+        if (next.isEmpty()) {
+            next = neediest(worker);
+            if (next.isEmpty()) {
+                return busy > 0 && cluster.hasSlotsToSpare() ? waitAWhile() : seal(worker, seat);
+            }
+        } else if (belongsElsewhere(next.get(), worker)) {
+            if (worker.taken.isEmpty() && isPatient()) {
+                return dismiss(worker, new Answer.Decline());
+            }
+            if (!worker.taken.isEmpty() && !obliged) {
+                return seal(worker, seat);
+            }
+        }
+        return take(worker, next.get(), held);
+    }
+
+    /** Whether another executor has the lot and it is too dear to fetch again, or this one is already too dear to lose. */
+    private boolean belongsElsewhere(Lot lot, Worker worker) {
+        String executor = worker.attempt.executor();
+        if (lot.keeper != null && ledger.largestExposure() > slack()) {
+            return !lot.keeper.equals(executor) && cluster.executors().contains(lot.keeper);
+        }
+        if (ledger.exposure(executor) + lot.rows() <= slack()) {
+            return false;
+        }
+        Set<String> executors = cluster.executors();
+        return executors.size() > 2
+                && executors.stream().anyMatch(other -> ledger.exposure(other) + lot.rows() <= slack());
+    }
+
+    /** The lot that is furthest behind, if fetching it a second time would pay and leaves enough for a loss. */
+    private Optional<Lot> neediest(Worker worker) {
+        long affordable = slack() - ledger.largestExposure();
+        long spare = (long) ((1 + SPARE) * ledger.estimate()) - ledger.rows();
+        Optional<Lot> neediest = lots.attended().stream()
+                .filter(lot -> lot.rows() <= affordable && (lot.rows() <= spare || millisLeft(lot) > URGENT_MILLIS))
+                .filter(lot -> millisLeft(lot) > Math.max(WORTH_HELPING_MILLIS, 2 * usualFetchMillis))
+                .max(Comparator.comparingLong(this::millisLeft));
+        neediest.ifPresent(lot -> note("Executor %s helps with cell %d, which is far behind the others"
+                .formatted(worker.attempt.executor(), lot.cell)));
+        return neediest;
+    }
+
+    private long millisLeft(Lot lot) {
+        long overdue = cluster.millis() - lot.startedMillis - 2 * usualFetchMillis;
+        long each = lot.timedSlices > 0 ? lot.sliceMillis / lot.timedSlices : usualFetchMillis > 0 ? overdue : 0;
+        return each * lot.waiting.size() / lot.workers;
+    }
+
+    private Answer repeat(Worker worker, Seat seat, Set<Integer> held) {
+        if (worker.taken.size() == seat.sealed.size()) {
+            return dismiss(worker, new Answer.Done());
+        }
+        Taken next = seat.sealed.get(worker.taken.size());
+        boolean askedAgain = seat.sealedStage != worker.attempt.stage();
+        if (!held.contains(next.lot.id)) {
+            String keeper = next.lot.keeper;
+            boolean keptElsewhere = keeper != null && cluster.executors().contains(keeper);
+            if (askedAgain) {
+                ledger.allow(next.lot.manifest);
+            } else if (keptElsewhere && 2 * next.lot.rows() > slack() && worker.taken.isEmpty() && isPatient()) {
+                return dismiss(worker, new Answer.Decline());
+            } else {
+                next.lot.keeper = worker.attempt.executor();
+                note("Executor %s joins part of cell %d again, since its output was lost"
+                        .formatted(next.lot.keeper, next.lot.cell));
+            }
+        }
+        return grant(worker, next, held, !askedAgain);
+    }
+
+    private Answer take(Worker worker, Lot lot, Set<Integer> held) {
+        Answer answer = grant(worker, new Taken(lot, lot.waiting.peek()), held, false);
+        if (answer instanceof Answer.Work) {
+            lot.waiting.remove();
+            lot.keeper = null;
+            lot.startedMillis = lot.workers++ == 0 ? cluster.millis() : lot.startedMillis;
+            worker.lot = lot;
+            busy++;
+            lots.review(lot);
+        }
+        return answer;
+    }
+
+    private Answer grant(Worker worker, Taken next, Set<Integer> held, boolean keep) {
+        Lot lot = next.lot;
+        boolean fetches = !held.contains(lot.id);
+        if (fetches && lot.rows() > ledger.left()) {
+            return new Answer.Exhausted(("So much work was lost that redoing it would shuffle more than 1.5 times the"
+                            + " estimate of %,d rows; %,d are shuffled so far. Run the query again.")
+                    .formatted(ledger.estimate(), ledger.rows()));
+        }
+        if (fetches) {
+            ledger.charge(worker.attempt.executor(), lot.rows(), lot.manifest.bytes());
+        }
+        worker.fetching = worker.taken.isEmpty() || worker.taken.get(worker.taken.size() - 1).lot != lot;
+        worker.taken.add(next);
+        worker.sinceMillis = cluster.millis();
+        return new Answer.Work(next.slice, lot.id, fetches ? lot.manifest : null, keep);
+    }
+
+    private void finishSlice(Worker worker) {
+        Lot lot = leave(worker);
+        if (lot != null) {
+            long millis = cluster.millis() - worker.sinceMillis;
+            cellMillis[lot.cell] += millis;
+            finishedSlices++;
+            if (worker.fetching) {
+                usualFetchMillis = usualFetchMillis == 0 ? millis + 1 : (7 * usualFetchMillis + millis) / 8 + 1;
+            } else {
+                lot.sliceMillis += millis;
+                lot.timedSlices++;
+            }
+        }
+    }
+
+    private Lot leave(Worker worker) {
+        Lot lot = worker.lot;
+        if (lot != null) {
+            worker.lot = null;
+            lot.workers--;
+            busy--;
+            lots.review(lot);
+        }
+        return lot;
+    }
+
+    private Answer seal(Worker worker, Seat seat) {
+        seat.sealed = worker.taken;
+        seat.sealedStage = worker.attempt.stage();
+        unsealed--;
+        return dismiss(worker, new Answer.Done());
+    }
+
+    /** The attempt will not ask again. It has sealed its seat, or has taken nothing of its own. */
+    private Answer dismiss(Worker worker, Answer answer) {
+        workers.remove(worker.attempt.task());
+        Seat seat = seats[worker.attempt.seat()];
+        seat.owner = seat.owner == worker ? null : seat.owner;
+        return answer;
+    }
+
+    private void reap() {
+        if (cluster.millis() - reapedMillis >= REAP_EVERY_MILLIS) {
+            reapedMillis = cluster.millis();
+            List<Worker> dead = cluster.ended(workers.keySet()).stream().map(workers::get).toList();
+            dead.stream().map(worker -> worker.attempt.executor()).distinct().forEach(executor -> {
+                ledger.forget(executor);
+                note("Executor %s is lost, and its slices wait for others".formatted(executor));
+            });
+            giveBack(dead);
+        }
+    }
+
+    /** Lost lots are cut up, so that several survivors can each take a part and fetch only that. */
+    private void giveBack(List<Worker> dead) {
+        Set<Lot> orphans = new LinkedHashSet<>();
+        dead.forEach(worker -> orphans.addAll(revoke(worker)));
+        for (Lot lot : orphans) {
+            if (lot.workers == 0 && lot.keeper == null && workers.size() > 1) {
+                int pieces = lots.cut(lot, slack() - ledger.largestExposure() / 2);
+                if (pieces > 1) {
+                    note("Cell %d is cut into %d parts".formatted(lot.cell, pieces));
+                }
+            }
+        }
+    }
+
+    /** Returns the lots that have slices waiting again. */
+    private List<Lot> revoke(Worker worker) {
+        revoked.add(worker.attempt.task());
+        sufficient = sufficient == worker ? null : sufficient;
+        boolean owner = seats[worker.attempt.seat()].owner == worker;
+        leave(worker);
+        dismiss(worker, null);
+        if (!owner) {
+            return List.of();
+        }
+        for (Taken taken : worker.taken) {
+            taken.lot.waiting.add(taken.slice);
+            lots.review(taken.lot);
+        }
+        return worker.taken.stream().map(Taken::lot).distinct().toList();
+    }
+
+    /** What may be fetched beyond what is already owed. */
+    private long slack() {
+        return ledger.left() - lots.owedRows();
+    }
+
+    /** Declining waits for a slot on the right executor, which is worth some time and not all. */
+    private boolean isPatient() {
+        impatientMillis = Math.min(impatientMillis, cluster.millis() + PATIENCE_MILLIS);
+        return cluster.millis() < impatientMillis;
+    }
+
+    private Answer waitAWhile() {
+        return new Answer.Wait(Math.min(500, 5 + (cluster.millis() - startedMillis) / 100));
+    }
+}

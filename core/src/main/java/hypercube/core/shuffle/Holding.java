@@ -1,0 +1,156 @@
+package hypercube.core.shuffle;
+
+import hypercube.core.route.Region;
+import hypercube.core.tile.Block;
+import hypercube.core.tile.BlockHeader;
+import hypercube.core.tile.CorruptBlockException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The tiles that an executor has fetched for a cell. Its cores share them, and their indexes if memory allows. */
+public final class Holding implements AutoCloseable {
+    /** Packed blocks stay in memory only if there is also room to unpack them, which matters more. */
+    private static final int UNPACKING_FACTOR = 5;
+
+    private final Manifest manifest;
+    private final List<Cargo> cargo;
+    private final Memory memory;
+    private final Spool spool;
+    private final Map<Integer, List<Block>> tiles = new HashMap<>();
+    private Map<List<Integer>, Unpacked> shared;
+    private long sharedBytes;
+
+    public Holding(Manifest manifest, List<Cargo> cargo, Memory memory, Supplier<Path> scratchFile) {
+        this.manifest = manifest;
+        this.cargo = cargo;
+        this.memory = memory;
+        boolean fits = memory.tryReserve(UNPACKING_FACTOR * manifest.bytes());
+        if (fits) {
+            memory.release((UNPACKING_FACTOR - 1) * manifest.bytes());
+        }
+        this.spool = fits ? null : new Spool(scratchFile.get());
+    }
+
+    public Manifest manifest() {
+        return manifest;
+    }
+
+    /** Checks a stretch of a mapper's file and keeps its bytes. Its blocks count only once they are {@link #add}ed. */
+    public List<Block> receive(byte[] bytes) {
+        List<BlockHeader> headers = new ArrayList<>();
+        for (int at = 0; at < bytes.length; at += headers.get(headers.size() - 1).length()) {
+            headers.add(BlockHeader.read(bytes, at));
+        }
+        long start = spool == null ? 0 : spool.append(bytes);
+        List<Block> blocks = new ArrayList<>();
+        int next = 0;
+        for (BlockHeader header : headers) {
+            if (Arrays.binarySearch(manifest.tiles(), header.tile()) < 0) {
+                throw new CorruptBlockException("A block of tile %d came unasked".formatted(header.tile()));
+            }
+            int at = next;
+            blocks.add(
+                    spool == null
+                            ? new Block(header, () -> ByteBuffer.wrap(bytes).position(at))
+                            : spooled(header, start + at));
+            next += header.length();
+        }
+        return blocks;
+    }
+
+    public synchronized void add(List<Block> blocks) {
+        blocks.forEach(block ->
+                tiles.computeIfAbsent(block.header().tile(), tile -> new ArrayList<>()).add(block));
+    }
+
+    /** Throws unless every tile has just the rows that the mappers wrote, so that none is missing or doubled. */
+    public synchronized void verify() {
+        for (int i = 0; i < manifest.tiles().length; i++) {
+            long weight = tiles.getOrDefault(manifest.tiles()[i], List.of()).stream()
+                    .mapToLong(block -> block.header().weight())
+                    .sum();
+            if (weight != manifest.weights()[i]) {
+                throw new CorruptBlockException("Tile %d has %,d rows, but its mappers wrote %,d"
+                        .formatted(manifest.tiles()[i], weight, manifest.weights()[i]));
+            }
+        }
+    }
+
+    /** Gives back the memory of the unpacked tiles, and keeps the packed ones. */
+    public synchronized void rest() {
+        memory.release(sharedBytes);
+        sharedBytes = 0;
+        shared = null;
+    }
+
+    @Override
+    public synchronized void close() {
+        rest();
+        if (spool == null) {
+            memory.release(manifest.bytes());
+        } else {
+            spool.close();
+        }
+    }
+
+    Memory memory() {
+        return memory;
+    }
+
+    Cargo cargo(int atom) {
+        return cargo.get(atom);
+    }
+
+    synchronized List<Block> blocks(Region region, int atom) {
+        return region.tiles(atom)
+                .boxed()
+                .flatMap(tile -> tiles.getOrDefault(tile, List.of()).stream())
+                .toList();
+    }
+
+    /** The memory that these regions take unpacked, counting each tile once. */
+    long unpackedBytes(List<Region> regions) {
+        Map<Integer, Long> byTile = new HashMap<>();
+        for (Region region : regions) {
+            for (int atom = 0; atom < cargo.size(); atom++) {
+                int reader = atom;
+                byTile.computeIfAbsent(
+                        region.firstTile()[atom], tile -> cargo(reader).unpackedBytes(blocks(region, reader)));
+            }
+        }
+        return byTile.values().stream().mapToLong(bytes -> bytes).sum();
+    }
+
+    /** Where all threads keep what they unpack, if there is memory for these regions; otherwise null. */
+    synchronized Map<List<Integer>, Unpacked> shared(List<Region> regions) {
+        if (shared == null) {
+            long bytes = unpackedBytes(regions);
+            if (memory.tryReserve(bytes)) {
+                sharedBytes = bytes;
+                shared = new HashMap<>();
+            }
+        }
+        return shared;
+    }
+
+    /** A region's inputs, taken from {@code unpacked} or added to it. */
+    synchronized List<Unpacked> inputs(Region region, Map<List<Integer>, Unpacked> unpacked) {
+        return IntStream.range(0, cargo.size())
+                .mapToObj(atom -> unpacked.computeIfAbsent(
+                        List.of(region.firstTile()[atom], region.tileCount()[atom]),
+                        missing -> new Unpacked(blocks(region, atom), cargo(atom))))
+                .toList();
+    }
+
+    /** Apart from {@link #receive}, so that the block does not hold on to the bytes that it came in. */
+    private Block spooled(BlockHeader header, long position) {
+        return new Block(header, () -> spool.readBlock(position, header.length()));
+    }
+}

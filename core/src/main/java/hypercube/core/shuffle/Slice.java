@@ -1,0 +1,12 @@
+package hypercube.core.shuffle;
+
+import hypercube.core.join.Parts;
+import hypercube.core.route.Cell;
+import java.io.Serializable;
+
+/**
+ * The unit of work: some parts of the join in some regions. It gives the same tuples wherever and whenever it runs.
+ *
+ * @param isPiece whether its regions use only some of the tiles that are fetched for it
+ */
+public record Slice(Cell cell, Parts parts, boolean isPiece) implements Serializable {}

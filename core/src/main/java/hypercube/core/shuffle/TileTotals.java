@@ -1,0 +1,18 @@
+package hypercube.core.shuffle;
+
+import hypercube.core.tile.Counts;
+import java.io.Serializable;
+
+/** What the mappers wrote, by tile. A row's weight is the number of equal rows that it stands for. */
+public record TileTotals(Counts rows, Counts weights, Counts bytes) implements Serializable {
+    public TileTotals(int tiles) {
+        this(new Counts(tiles), new Counts(tiles), new Counts(tiles));
+    }
+
+    public TileTotals add(TileTotals other) {
+        rows.add(other.rows);
+        weights.add(other.weights);
+        bytes.add(other.bytes);
+        return this;
+    }
+}

@@ -1,0 +1,144 @@
+package hypercube.core.shuffle;
+
+import hypercube.core.route.Lane;
+import hypercube.core.route.Router;
+import hypercube.core.route.Routing;
+import hypercube.core.tile.BlockWriter;
+import hypercube.core.tile.Chunk;
+import hypercube.core.tile.Hash;
+import hypercube.core.tile.Rows;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+
+/** The map side: routes the rows of some splits, and packs each once into a block of its tile. */
+public final class TileWriter {
+    private static final int MAX_ROUTED_ROWS = 1 << 19;
+    private static final int SEGMENT_BYTES = 24 << 20;
+
+    /** Stores a segment: blocks in the order of their tiles, with the bytes that each tile has. */
+    public interface Segments {
+        void write(long[] tileBytes, List<byte[]> blocks);
+    }
+
+    private record Packed(int tile, byte[] bytes) {}
+
+    private final Routing routing;
+    private final int blockRows;
+    private final Segments segments;
+    private final TileTotals totals;
+    private final BlockWriter blocks = new BlockWriter();
+    private final List<Packed> packed = new ArrayList<>();
+    private long packedBytes;
+    private long digest;
+
+    private int[] tiles = new int[64];
+    private int[] rows = new int[64];
+    private long[] masks = new long[64];
+    private int[] sortedRows = new int[0];
+    private long[] sortedMasks = new long[0];
+    private int routed;
+
+    public TileWriter(Routing routing, int blockRows, Segments segments) {
+        this.routing = routing;
+        this.blockRows = blockRows;
+        this.segments = segments;
+        this.totals = new TileTotals(routing.tiles());
+    }
+
+    /** Returns a digest of how many rows went to which tile, which a second attempt must match. */
+    public long write(int source, int split, Iterator<Chunk> chunks) {
+        List<Lane> lanes = routing.lanes().stream().filter(lane -> lane.source() == source).toList();
+        List<Router> routers = lanes.stream().map(lane -> new Router(lane, split)).toList();
+        digest = 0;
+        chunks.forEachRemaining(chunk -> {
+            for (int index = 0; index < lanes.size(); index++) {
+                Lane lane = lanes.get(index);
+                routers.get(index).route(chunk, (tile, row, mask) -> {
+                    if (routed == tiles.length) {
+                        makeRoom(lane, chunk.rows());
+                    }
+                    tiles[routed] = tile;
+                    rows[routed] = row;
+                    masks[routed++] = mask;
+                });
+                pack(lane, chunk.rows());
+            }
+        });
+        return digest;
+    }
+
+    public TileTotals finish() {
+        flush();
+        return totals;
+    }
+
+    private void makeRoom(Lane lane, Rows from) {
+        if (routed == MAX_ROUTED_ROWS) {
+            pack(lane, from);
+        } else {
+            tiles = Arrays.copyOf(tiles, 2 * routed);
+            rows = Arrays.copyOf(rows, 2 * routed);
+            masks = Arrays.copyOf(masks, 2 * routed);
+        }
+    }
+
+    private void pack(Lane lane, Rows from) {
+        if (routed == 0) {
+            return;
+        }
+        if (sortedRows.length < routed) {
+            sortedRows = new int[rows.length];
+            sortedMasks = new long[rows.length];
+        }
+        int[] ends = new int[routing.tiles() + 1];
+        for (int i = 0; i < routed; i++) {
+            ends[tiles[i] + 1]++;
+        }
+        for (int tile = 0; tile < routing.tiles(); tile++) {
+            ends[tile + 1] += ends[tile];
+        }
+        for (int i = 0; i < routed; i++) {
+            int at = ends[tiles[i]]++;
+            sortedRows[at] = rows[i];
+            sortedMasks[at] = masks[i];
+        }
+        for (int tile = 0, start = 0; tile < routing.tiles(); start = ends[tile++]) {
+            for (int at = start; at < ends[tile]; at += blockRows) {
+                pack(tile, lane, from, at, Math.min(ends[tile], at + blockRows));
+            }
+        }
+        routed = 0;
+    }
+
+    private void pack(int tile, Lane lane, Rows from, int start, int end) {
+        byte[] block = blocks.write(tile, from, lane.columns(), sortedRows, sortedMasks, start, end);
+        long weight = end - start;
+        for (int i = start; i < end && from.weights() != null; i++) {
+            weight += from.weight(sortedRows[i]) - 1;
+        }
+        totals.rows().values()[tile] += end - start;
+        totals.weights().values()[tile] += weight;
+        totals.bytes().values()[tile] += block.length;
+        digest += Hash.route(tile) * weight;
+        packed.add(new Packed(tile, block));
+        packedBytes += block.length;
+        if (packedBytes >= SEGMENT_BYTES) {
+            flush();
+        }
+    }
+
+    private void flush() {
+        if (packed.isEmpty()) {
+            return;
+        }
+        packed.sort(Comparator.comparingInt(Packed::tile));
+        long[] tileBytes = new long[routing.tiles()];
+        packed.forEach(block -> tileBytes[block.tile] += block.bytes.length);
+        segments.write(tileBytes, packed.stream().map(Packed::bytes).toList());
+        packed.clear();
+        packedBytes = 0;
+    }
+}

@@ -1,0 +1,66 @@
+package hypercube.core.survey;
+
+import hypercube.core.tile.Hash;
+import java.io.Serializable;
+
+/** A Bloom filter over the keys of one variable. A key's four bits share a word, so a probe is one memory access. */
+public final class KeyFilter implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    private final long[] words;
+
+    KeyFilter(Iterable<int[]> fingerprints, int wordCount) {
+        words = new long[wordCount];
+        for (int[] some : fingerprints) {
+            for (int fingerprint : some) {
+                words[word(fingerprint)] |= bits(fingerprint);
+            }
+        }
+    }
+
+    /** Four keys to a word are enough for a large set. A small one gets more, since every false match is a row shipped. */
+    static int wordsFor(double keys, double probedRows) {
+        return (int) Math.max(1, Math.min(8 * keys, Math.max(keys / 4, probedRows / 2000)));
+    }
+
+    static int fingerprint(long key) {
+        return (int) (Hash.index(key) >>> 32);
+    }
+
+    public long bytes() {
+        return (long) Long.BYTES * words.length;
+    }
+
+    boolean mayHold(long key) {
+        return missing(key) == 0;
+    }
+
+    /** The rows among {@code live} whose key may be in the set. */
+    public long[] keep(long[] keys, long[] live) {
+        long[] kept = new long[live.length];
+        for (int at = 0; at < live.length; at++) {
+            long dropped = 0;
+            for (long rest = live[at]; rest != 0; rest &= rest - 1) {
+                int bit = Long.numberOfTrailingZeros(rest);
+                long missing = missing(keys[at * 64 + bit]);
+                dropped |= (missing | -missing) >>> 63 << bit;
+            }
+            kept[at] = live[at] & ~dropped;
+        }
+        return kept;
+    }
+
+    private long missing(long key) {
+        int fingerprint = fingerprint(key);
+        return bits(fingerprint) & ~words[word(fingerprint)];
+    }
+
+    private int word(int fingerprint) {
+        return Hash.range((long) fingerprint << 32, words.length);
+    }
+
+    private static long bits(int fingerprint) {
+        long spread = fingerprint * 0x9E3779B97F4A7C15L;
+        return 1L << (spread >>> 58) | 1L << (spread >>> 52) | 1L << (spread >>> 46) | 1L << (spread >>> 40);
+    }
+}

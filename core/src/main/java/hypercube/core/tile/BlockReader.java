@@ -1,0 +1,112 @@
+package hypercube.core.tile;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/** Unpacks the blocks that {@link BlockWriter} made. */
+public final class BlockReader {
+    private final byte[] in;
+    private final int rows;
+    private final int firstRow;
+    private int at;
+
+    private BlockReader(Block block, int firstRow) {
+        ByteBuffer bytes = block.bytes().get();
+        this.in = bytes.array();
+        this.at = bytes.position() + BlockHeader.BYTES;
+        this.rows = block.header().rows();
+        this.firstRow = firstRow;
+    }
+
+    /** The rows of all these blocks, which hold the given columns for the given atoms. */
+    public static Rows read(List<Block> blocks, int[] columns, long atoms) {
+        int[] firstRows = new int[blocks.size() + 1];
+        int[] firstBytes = new int[blocks.size() + 1];
+        long commonMask = atoms;
+        long nullable = 0;
+        boolean weighted = false;
+        for (int i = 0; i < blocks.size(); i++) {
+            BlockHeader header = blocks.get(i).header();
+            firstRows[i + 1] = Math.addExact(firstRows[i], header.rows());
+            firstBytes[i + 1] = Math.addExact(firstBytes[i], header.heapBytes());
+            commonMask &= header.commonMask();
+            nullable |= header.nullable();
+            weighted |= header.weight() != header.rows();
+        }
+        int size = firstRows[blocks.size()];
+        long[] masks = commonMask == atoms ? null : new long[size];
+        long[] weights = weighted ? new long[size] : null;
+        byte[] heap = new byte[firstBytes[blocks.size()]];
+        long[][] words = new long[columns.length][];
+        Cores.each(columns.length, size, i -> words[i] = new long[size]);
+        boolean[][] nulls = new boolean[columns.length][];
+        for (int i = 0; i < columns.length; i++) {
+            nulls[i] = (nullable >>> i & 1) == 0 ? null : new boolean[size];
+        }
+        boolean[] heaped = new boolean[columns.length];
+
+        Cores.each(blocks.size(), size, block -> {
+            try {
+                var reader = new BlockReader(blocks.get(block), firstRows[block]);
+                reader.unpack(masks);
+                reader.unpack(weights);
+                int heapAt = firstBytes[block];
+                for (int i = 0; i < columns.length; i++) {
+                    if (reader.column(words[i], nulls[i])) {
+                        heaped[i] = true;
+                        heapAt = reader.bytes(words[i], heap, heapAt);
+                    }
+                }
+            } catch (IndexOutOfBoundsException overrun) {
+                throw new CorruptBlockException("A block does not hold what its header says: " + overrun.getMessage());
+            }
+        });
+
+        var decoded = new Column[Arrays.stream(columns).max().orElse(-1) + 1];
+        for (int i = 0; i < columns.length; i++) {
+            decoded[columns[i]] = new Column(words[i], nulls[i], heaped[i] ? heap : null);
+        }
+        return new Rows(size, decoded, masks, weights);
+    }
+
+    /** Returns whether the words are lengths, with the bytes to follow. */
+    private boolean column(long[] words, boolean[] nulls) {
+        int flags = in[at++];
+        if ((flags & BlockWriter.HAS_NULLS) != 0) {
+            if (nulls == null) {
+                throw new CorruptBlockException("A block has nulls that its header does not announce");
+            }
+            for (int i = 0; i < rows; i++) {
+                nulls[firstRow + i] = (in[at + i / 8] >> i % 8 & 1) != 0;
+            }
+            at += (rows + 7) / 8;
+        }
+        unpack(words);
+        return (flags & BlockWriter.HAS_HEAP) != 0;
+    }
+
+    private int bytes(long[] words, byte[] heap, int heapStart) {
+        int heapAt = heapStart;
+        for (int row = firstRow; row < firstRow + rows; row++) {
+            int length = (int) words[row];
+            words[row] = Column.locate(heapAt, length);
+            heapAt += length;
+        }
+        System.arraycopy(in, at, heap, heapStart, heapAt - heapStart);
+        at += heapAt - heapStart;
+        return heapAt;
+    }
+
+    /** Skips the words if {@code words} is null. */
+    private void unpack(long[] words) {
+        int width = in[at];
+        long least = (long) BlockWriter.WORD.get(in, at + 1);
+        int start = at + 1 + Long.BYTES;
+        long kept = width == Long.BYTES ? -1L : (1L << 8 * width) - 1;
+        for (int i = 0; i < rows && words != null; i++) {
+            words[firstRow + i] = least + ((long) BlockWriter.WORD.get(in, start + i * width) & kept);
+        }
+        at = start + rows * width;
+    }
+}

@@ -1,0 +1,62 @@
+package hypercube.core.tile;
+
+import java.util.Arrays;
+
+/** Collects the values of one column. */
+public final class ColumnBuilder {
+    private long[] words;
+    private boolean[] nulls;
+    private byte[] heap;
+    private int size;
+    private int heapBytes;
+
+    public ColumnBuilder(int capacity) {
+        words = new long[capacity];
+    }
+
+    public void add(long word) {
+        if (size == words.length) {
+            reserve(Math.max(16, 2 * size));
+        }
+        words[size++] = word;
+    }
+
+    public void addNull() {
+        add(0);
+        if (nulls == null) {
+            nulls = new boolean[words.length];
+        }
+        nulls[size - 1] = true;
+    }
+
+    public void add(byte[] bytes, int offset, int length) {
+        int needed = Math.addExact(heapBytes, length);
+        if (heap == null) {
+            heap = new byte[Math.max(needed, 64)];
+        } else if (needed > heap.length) {
+            heap = Arrays.copyOf(heap, Math.max(needed, 2 * heap.length));
+        }
+        System.arraycopy(bytes, offset, heap, heapBytes, length);
+        add(Column.locate(heapBytes, length));
+        heapBytes = needed;
+    }
+
+    /** Makes room for this many rows in all. */
+    public void reserve(int capacity) {
+        if (capacity > words.length) {
+            words = Arrays.copyOf(words, capacity);
+            nulls = nulls == null ? null : Arrays.copyOf(nulls, capacity);
+        }
+    }
+
+    public int heapBytes() {
+        return heapBytes;
+    }
+
+    public Column build() {
+        return new Column(
+                size == words.length ? words : Arrays.copyOf(words, size),
+                nulls == null ? null : Arrays.copyOf(nulls, size),
+                heap == null ? null : Arrays.copyOf(heap, heapBytes));
+    }
+}

@@ -1,0 +1,22 @@
+package hypercube.core.tile;
+
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/** Spreads the unpacking and indexing of a large tile over the machine's cores, whose tasks are all waiting for it. */
+public final class Cores {
+    private static final int WORTH_SPREADING_ROWS = 200_000;
+    private static final boolean SEVERAL = Runtime.getRuntime().availableProcessors() > 1;
+
+    private Cores() {}
+
+    public static void each(int pieces, long rows, IntConsumer work) {
+        if (SEVERAL && rows >= WORTH_SPREADING_ROWS) {
+            IntStream.range(0, pieces).parallel().forEach(work);
+        } else {
+            for (int piece = 0; piece < pieces; piece++) {
+                work.accept(piece);
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+package hypercube.core.tile;
+
+/** Two unrelated, one-to-one scramblings of a word. */
+public final class Hash {
+    private Hash() {}
+
+    /** For routing and sketches. */
+    public static long route(long word) {
+        long hash = word + 0x9E3779B97F4A7C15L;
+        hash = (hash ^ hash >>> 30) * 0xBF58476D1CE4E5B9L;
+        hash = (hash ^ hash >>> 27) * 0x94D049BB133111EBL;
+        return hash ^ hash >>> 31;
+    }
+
+    /** For indexes, whose keys were all routed alike and so are no longer uniform under {@link #route}. */
+    public static long index(long word) {
+        long hash = (word ^ word >>> 33) * 0xFF51AFD7ED558CCDL;
+        return (hash ^ hash >>> 33) * 0xC4CEB9FE1A85EC53L;
+    }
+
+    /** Which of {@code count} equal ranges holds the hash. */
+    public static int range(long hash, int count) {
+        return (int) ((hash >>> 32) * count >>> 32);
+    }
+}
