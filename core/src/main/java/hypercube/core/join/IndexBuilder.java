@@ -30,7 +30,8 @@ final class IndexBuilder {
                 ? null
                 : shape.classes().stream().mapToInt(column -> column).toArray();
         int wanted = Integer.SIZE - Integer.numberOfLeadingZeros(input.size() / PARTITION_ROWS);
-        this.bits = classColumns != null ? Parts.BITS : shape.sortedKeys() == 0 ? 0 : Math.min(MAX_PARTITION_BITS, wanted);
+        this.bits =
+                classColumns != null ? Parts.BITS : shape.sortedKeys() == 0 ? 0 : Math.min(MAX_PARTITION_BITS, wanted);
         this.starts = new int[(1 << bits) + 1];
     }
 
@@ -70,7 +71,8 @@ final class IndexBuilder {
         int first = segment * SEGMENT_ROWS;
         short[] partitions = new short[Math.min(SEGMENT_ROWS, input.size() - first)];
         long[] masks = input.masks();
-        long[] keys = classColumns == null && bits > 0 ? input.words(shape.keys().get(0)) : null;
+        long[] keys =
+                classColumns == null && bits > 0 ? input.words(shape.keys().get(0)) : null;
         for (int i = 0; i < partitions.length; i++) {
             if (masks != null && !Query.has(masks[first + i], atom)) {
                 partitions[i] = -1;

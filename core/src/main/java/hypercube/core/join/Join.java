@@ -61,7 +61,9 @@ public final class Join {
                 binding.add(intersect.variable());
             }
         }
-        this.cursors = IntStream.range(0, query.size()).mapToObj(atom -> new Cursor(shape(atom))).toArray(Cursor[]::new);
+        this.cursors = IntStream.range(0, query.size())
+                .mapToObj(atom -> new Cursor(shape(atom)))
+                .toArray(Cursor[]::new);
         this.loops = new Loop[steps.size()];
         long scanned = 0;
         for (int at = 0; at < loops.length; at++) {
@@ -136,11 +138,13 @@ public final class Join {
 
     private Shape shape(int atom) {
         JoinOrder.Scan scan = scans[atom];
-        List<Integer> keys = variables(atom).stream().map(query.atom(atom)::column).toList();
+        List<Integer> keys =
+                variables(atom).stream().map(query.atom(atom)::column).toList();
         if (scan == null) {
             return new Shape(keys, keys.size(), List.of(), false, null);
         }
-        List<Shape.Sized> measures = measures(atom).stream().map(Shape.Sized::of).toList();
+        List<Shape.Sized> measures =
+                measures(atom).stream().map(Shape.Sized::of).toList();
         List<Integer> classes = scan == steps.get(0) ? query.atom(atom).columns() : null;
         return new Shape(keys, keys.size() - scan.binds().size(), measures, scan.seek() != null, classes);
     }
@@ -162,7 +166,9 @@ public final class Join {
         int[] atoms = Query.members(query.holders(variable));
         return new IntersectLoop(
                 IntStream.of(atoms).mapToObj(atom -> cursors[atom]).toArray(Cursor[]::new),
-                IntStream.of(atoms).map(atom -> variables(atom).indexOf(variable)).toArray());
+                IntStream.of(atoms)
+                        .map(atom -> variables(atom).indexOf(variable))
+                        .toArray());
     }
 
     private Loop loop(JoinOrder.Scan scan, long scanned, int batchRows) {
@@ -185,7 +191,9 @@ public final class Join {
         for (int variable : scan.binds()) {
             for (int other : Query.members(query.holders(variable) & ~(1L << atom))) {
                 probes.add(new ScanLoop.Probe(
-                        variables(atom).indexOf(variable), cursors[other], variables(other).indexOf(variable)));
+                        variables(atom).indexOf(variable),
+                        cursors[other],
+                        variables(other).indexOf(variable)));
             }
         }
         List<BooleanSupplier> conditions = IntStream.range(0, query.conditions().size())

@@ -138,6 +138,7 @@ final class Balance {
                 splits.add(new Buckets.Split(pieces.slot, pieces.sides, block));
             }
         }
-        return new Dealt(new Buckets(share, bySlot, splits), Arrays.stream(loads).max().orElseThrow() - mean);
+        return new Dealt(
+                new Buckets(share, bySlot, splits), Arrays.stream(loads).max().orElseThrow() - mean);
     }
 }

@@ -27,7 +27,8 @@ final class BandChoice {
                 .map(anchor -> Band.around(anchor, facts.query()))
                 .filter(band -> band.reaches().size() > 1)
                 .map(band -> new Ranked(band, rows(facts, band), width(facts, band)))
-                .sorted(Comparator.comparingDouble((Ranked ranked) -> -ranked.rows).thenComparingDouble(Ranked::width))
+                .sorted(Comparator.comparingDouble((Ranked ranked) -> -ranked.rows)
+                        .thenComparingDouble(Ranked::width))
                 .map(Ranked::band)
                 .forEachOrdered(band -> {
                     if (chosen.size() < MAX_BANDS && chosen.stream().noneMatch(other -> agree(facts, band, other))) {

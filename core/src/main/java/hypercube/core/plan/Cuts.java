@@ -35,7 +35,8 @@ final class Cuts {
         }
         whole.unsplitPair = pairs.rows();
         var split = new Cuts(shares, means, pairs.demands());
-        boolean met = pairs.demands().stream().allMatch(demand -> split.spreads(new Side(demand.party(), demand.hold())));
+        boolean met =
+                pairs.demands().stream().allMatch(demand -> split.spreads(new Side(demand.party(), demand.hold())));
         return met && split.load() < whole.load() ? split : whole;
     }
 
@@ -92,9 +93,10 @@ final class Cuts {
 
     List<Side> sides(int dimension) {
         List<Side> sides = new ArrayList<>();
-        shares.parties().forEach(party -> layout.parties().get(party).holds().stream()
-                .filter(hold -> hold.dimension() == dimension)
-                .forEach(hold -> sides.add(new Side(party, hold))));
+        shares.parties()
+                .forEach(party -> layout.parties().get(party).holds().stream()
+                        .filter(hold -> hold.dimension() == dimension)
+                        .forEach(hold -> sides.add(new Side(party, hold))));
         return sides;
     }
 
@@ -111,7 +113,8 @@ final class Cuts {
             Side side = sides.get(index);
             double scale = shares.load(side.party) * share;
             double[] fractions = facts.slotFractions(shares.atoms(side.party), side.hold.column());
-            weights[index] = Arrays.stream(fractions).map(fraction -> fraction * scale).toArray();
+            weights[index] =
+                    Arrays.stream(fractions).map(fraction -> fraction * scale).toArray();
             spreads[index] = spreads(side);
         }
         Map<Integer, int[]> leastSides = new HashMap<>();

@@ -52,7 +52,10 @@ final class Facts {
         double[] fractions = null;
         double rows = rows(atoms);
         for (Part part : union(atoms)) {
-            long[] slots = profile(part.atom).tallies().get(position(part.atom, column)).slots();
+            long[] slots = profile(part.atom)
+                    .tallies()
+                    .get(position(part.atom, column))
+                    .slots();
             double scale = part.rows / rows / profile(part.atom).rows();
             fractions = fractions == null ? new double[slots.length] : fractions;
             for (int slot = 0; slot < slots.length; slot++) {
@@ -63,14 +66,21 @@ final class Facts {
     }
 
     int position(int atom, int column) {
-        return query.atom(atom).keys().stream().map(key -> key.column()).toList().indexOf(column);
+        return query.atom(atom).keys().stream()
+                .map(key -> key.column())
+                .toList()
+                .indexOf(column);
     }
 
     /** For each of those rows, the interval of the band's anchor that it reaches for any of the atoms. */
     Reaches reaches(long atoms, Band band) {
-        return reaches.computeIfAbsent(List.of(atoms, band.anchor()), key -> Reaches.blend(
-                union(atoms).stream().map(part -> reaches(atoms, band, part)).toList(),
-                union(atoms).stream().mapToDouble(Part::rows).toArray()));
+        return reaches.computeIfAbsent(
+                List.of(atoms, band.anchor()),
+                key -> Reaches.blend(
+                        union(atoms).stream()
+                                .map(part -> reaches(atoms, band, part))
+                                .toList(),
+                        union(atoms).stream().mapToDouble(Part::rows).toArray()));
     }
 
     private Reaches reaches(long atoms, Band band, Part part) {

@@ -19,9 +19,11 @@ record FractionalShares(double[] shares, double load) {
         Arrays.setAll(holders, query::holders);
         double[] loads = new double[query.size()];
         for (int move = 0; ; move++) {
-            Arrays.setAll(loads, atom -> query.atom(atom).keys().stream()
-                    .mapToDouble(key -> shares[key.variable()])
-                    .reduce(facts.profile(atom).rows(), (load, share) -> load / share));
+            Arrays.setAll(
+                    loads,
+                    atom -> query.atom(atom).keys().stream()
+                            .mapToDouble(key -> shares[key.variable()])
+                            .reduce(facts.profile(atom).rows(), (load, share) -> load / share));
             int most = 0;
             int least = -1;
             for (int variable = 0; variable < shares.length; variable++) {

@@ -34,10 +34,13 @@ public final class Grid {
         Query query = cuts.shares().facts().query();
         this.layout = cuts.shares().layout();
         int[] dimensionOf = IntStream.range(0, refinement.length)
-                .flatMap(dimension -> IntStream.range(0, layout.width(dimension)).map(i -> dimension))
+                .flatMap(
+                        dimension -> IntStream.range(0, layout.width(dimension)).map(i -> dimension))
                 .toArray();
         this.shares = IntStream.of(dimensionOf).map(cuts::share).toArray();
-        this.refinements = IntStream.of(dimensionOf).map(dimension -> refinement[dimension]).toArray();
+        this.refinements = IntStream.of(dimensionOf)
+                .map(dimension -> refinement[dimension])
+                .toArray();
         this.untied = IntStream.range(0, shares.length)
                 .filter(coordinate -> !layout.isFolded(dimensionOf[coordinate]))
                 .toArray();
@@ -50,7 +53,9 @@ public final class Grid {
             for (int atom : Query.members(party.atoms())) {
                 partyOf[atom] = lanes.size();
                 coordinates[atom] = holds.stream()
-                        .mapToInt(hold -> IntStream.range(0, hold.dimension()).map(layout::width).sum()
+                        .mapToInt(hold -> IntStream.range(0, hold.dimension())
+                                        .map(layout::width)
+                                        .sum()
                                 + layout.coordinate(atom, hold))
                         .toArray();
             }
@@ -72,7 +77,8 @@ public final class Grid {
 
     /** Smaller cells that do the same work between them, each from a part of the tiles; or itself if it has none. */
     public List<Cell> refine(Cell cell) {
-        if (cell.regions().stream().allMatch(region -> IntStream.of(region.tileCount()).allMatch(count -> count == 1))) {
+        if (cell.regions().stream()
+                .allMatch(region -> IntStream.of(region.tileCount()).allMatch(count -> count == 1))) {
             return List.of(cell);
         }
         Map<List<Object>, List<Region>> parts = new LinkedHashMap<>();
@@ -102,7 +108,9 @@ public final class Grid {
     /** Tiles are numbered as they are first needed, so that a cell's tend to lie together in a mapper's file. */
     private List<Cell> listCells() {
         Map<List<Object>, List<Region>> found = new LinkedHashMap<>();
-        int[] counts = IntStream.of(partyOf).map(party -> lanes.get(party).refinement()).toArray();
+        int[] counts = IntStream.of(partyOf)
+                .map(party -> lanes.get(party).refinement())
+                .toArray();
         var point = new Odometer(shares);
         do {
             int[] first = new int[partyOf.length];

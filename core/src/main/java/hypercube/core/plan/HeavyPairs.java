@@ -55,8 +55,10 @@ final class HeavyPairs {
         Arrays.sort(pairs);
 
         // The party's other dimensions, such as bands, thin a pair out as they do any rows.
-        double thinning = shares.tileRows(party) / facts.rows(shares.atoms(party))
-                * shares.shares()[holds.get(0).dimension()] * shares.shares()[holds.get(1).dimension()];
+        double thinning = shares.tileRows(party)
+                / facts.rows(shares.atoms(party))
+                * shares.shares()[holds.get(0).dimension()]
+                * shares.shares()[holds.get(1).dimension()];
         double load = shares.load();
         double heaviest = 0;
         for (int from = 0, to = 0; from < pairs.length; from = to) {
@@ -68,7 +70,8 @@ final class HeavyPairs {
                 heaviest = Math.max(heaviest, rows);
                 int wanted = (int) Math.ceil(rows / (PIECE * load));
                 int along = Math.min(wanted, shares.shares()[holds.get(0).dimension()]);
-                int across = Math.min((wanted - 1) / along + 1, shares.shares()[holds.get(1).dimension()]);
+                int across = Math.min(
+                        (wanted - 1) / along + 1, shares.shares()[holds.get(1).dimension()]);
                 demands.add(new Demand(party, holds.get(0), (int) (pairs[from] / slots), along));
                 demands.add(new Demand(party, holds.get(1), (int) (pairs[from] % slots), across));
             }

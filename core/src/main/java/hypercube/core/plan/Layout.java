@@ -120,7 +120,8 @@ final class Layout {
                         holds.add(new Hold(index, key.column()));
                     }
                 }
-            } else if (dimension instanceof Dimension.Bands bands && Query.has(bands.band().atoms(), atom)
+            } else if (dimension instanceof Dimension.Bands bands
+                            && Query.has(bands.band().atoms(), atom)
                     || dimension instanceof Dimension.Spread spread && spread.atom() == atom) {
                 holds.add(new Hold(index, -1));
             }

@@ -39,17 +39,24 @@ final class Notes {
         Layout layout = shares.layout();
         List<String> bands = IntStream.range(0, shares.shares().length)
                 .filter(index -> layout.dimensions().get(index) instanceof Dimension.Bands && cuts.share(index) > 1)
-                .mapToObj(index -> ((Dimension.Bands) layout.dimensions().get(index)).band().anchor().name())
+                .mapToObj(index -> ((Dimension.Bands) layout.dimensions().get(index))
+                        .band()
+                        .anchor()
+                        .name())
                 .toList();
         boolean shared = layout.parties().size() < query.size();
         if (bands.isEmpty() && !shared) {
             return;
         }
         int cells = (int) shares.cells();
-        double rows = ShareSearch.best(facts, new Layouts(facts, List.of()).separate(), cells).load() * cells;
+        double rows = ShareSearch.best(facts, new Layouts(facts, List.of()).separate(), cells)
+                        .load()
+                * cells;
         if (!bands.isEmpty()) {
             double banded = shared
-                    ? ShareSearch.best(facts, Layout.separate(query, unfolded(layout)), cells).load() * cells
+                    ? ShareSearch.best(facts, Layout.separate(query, unfolded(layout)), cells)
+                                    .load()
+                            * cells
                     : shares.rows();
             notes.add("Bands of %s send a row only where it can meet the others: %s."
                     .formatted(String.join(" and ", bands), saving(rows, banded)));
@@ -84,7 +91,8 @@ final class Notes {
         Buckets buckets = cuts.buckets(dimension).get();
         List<Cuts.Side> sides = cuts.sides(dimension);
         int named = 0;
-        for (Buckets.Split split : buckets.splits().subList(0, Math.min(MAX_NAMED, buckets.splits().size()))) {
+        for (Buckets.Split split :
+                buckets.splits().subList(0, Math.min(MAX_NAMED, buckets.splits().size()))) {
             String spread = IntStream.range(0, sides.size())
                     .filter(side -> split.sides()[side] > 1)
                     .mapToObj(side -> "%s %d ways".formatted(atomName(sides.get(side)), split.sides()[side]))
@@ -94,7 +102,8 @@ final class Notes {
             named++;
         }
         if (buckets.splits().size() > named) {
-            notes.add("%,d more heavy values are split likewise.".formatted(buckets.splits().size() - named));
+            notes.add("%,d more heavy values are split likewise."
+                    .formatted(buckets.splits().size() - named));
         }
         for (int slot = 0; slot < tally(sides.get(0)).slots().length && named < MAX_NAMED; slot++) {
             boolean weighed = buckets.bySlot().length == tally(sides.get(0)).slots().length;
@@ -110,7 +119,8 @@ final class Notes {
         int atom = atom(side);
         int position = facts.position(atom, side.hold().column());
         String value = tally(side).name(slot).map(name -> "Heavy value " + name).orElse("A heavy value");
-        String variable = query.variables().get(query.atom(atom).keys().get(position).variable());
+        String variable =
+                query.variables().get(query.atom(atom).keys().get(position).variable());
         return "%s of %s is in %.2f%% of %s".formatted(value, variable, 100 * fraction(side, slot), atomName(side));
     }
 
@@ -128,7 +138,9 @@ final class Notes {
     }
 
     private Tally tally(Cuts.Side side) {
-        return facts.profile(atom(side)).tallies().get(facts.position(atom(side), side.hold().column()));
+        return facts.profile(atom(side))
+                .tallies()
+                .get(facts.position(atom(side), side.hold().column()));
     }
 
     private int atom(Cuts.Side side) {
@@ -148,13 +160,15 @@ final class Notes {
                 .sum();
         boolean banded = shares.layout().dimensions().stream().anyMatch(Dimension.Bands.class::isInstance);
         if (!banded && shares.rows() > 6 * once) {
-            notes.add(("Advice: keeping all the tables within a narrow window of one time or amount, as in t3.ts <= t1.ts"
-                            + " + INTERVAL 1 DAY after t1.ts < t2.ts < t3.ts, could ship up to %.0f times fewer rows.")
-                    .formatted(shares.rows() / (2 * once)));
+            notes.add(
+                    ("Advice: keeping all the tables within a narrow window of one time or amount, as in t3.ts <= t1.ts"
+                                    + " + INTERVAL 1 DAY after t1.ts < t2.ts < t3.ts, could ship up to %.0f times fewer rows.")
+                            .formatted(shares.rows() / (2 * once)));
         }
         if (shares.rows() > 4 * ordering.pairwiseRows()) {
-            notes.add("Advice: one round suits this join badly. Pair by pair it may ship only %,.0f rows; try --pairwise."
-                    .formatted(ordering.pairwiseRows()));
+            notes.add(
+                    "Advice: one round suits this join badly. Pair by pair it may ship only %,.0f rows; try --pairwise."
+                            .formatted(ordering.pairwiseRows()));
         }
     }
 }

@@ -40,20 +40,25 @@ final class Ordering {
     Ordering(Facts facts) {
         this.facts = facts;
         this.query = facts.query();
-        this.holders = IntStream.range(0, query.variables().size()).mapToLong(query::holders).toArray();
+        this.holders = IntStream.range(0, query.variables().size())
+                .mapToLong(query::holders)
+                .toArray();
         this.distinct = new double[query.size()][holders.length];
         for (int atom = 0; atom < query.size(); atom++) {
             passing.add(new LinkedHashMap<>());
             List<Atom.Key> keys = query.atom(atom).keys();
             for (int position = 0; position < keys.size(); position++) {
-                distinct[atom][keys.get(position).variable()] = facts.profile(atom).distinct(position);
+                distinct[atom][keys.get(position).variable()] =
+                        facts.profile(atom).distinct(position);
             }
         }
-        long atoms = query.conditions().stream().mapToLong(Query.Condition::atoms).reduce(0, (a, b) -> a | b);
+        long atoms =
+                query.conditions().stream().mapToLong(Query.Condition::atoms).reduce(0, (a, b) -> a | b);
         this.tested = query.bounds().stream().mapToLong(Bound::atoms).reduce(atoms, (a, b) -> a | b);
         measureBounds();
         this.unshared = cheapest(Arrays.stream(holders).mapToDouble(any -> 1).toArray());
-        unshared.cost += IntStream.range(0, holders.length).mapToDouble(this::hubPairs).sum();
+        unshared.cost +=
+                IntStream.range(0, holders.length).mapToDouble(this::hubPairs).sum();
     }
 
     JoinOrder best(Shares shares) {
@@ -94,7 +99,8 @@ final class Ordering {
     private double hubPairs(int variable) {
         long[][] slots = IntStream.of(Query.members(holders[variable]))
                 .limit(2)
-                .mapToObj(atom -> facts.profile(atom).tallies().get(query.atom(atom).position(variable)))
+                .mapToObj(atom ->
+                        facts.profile(atom).tallies().get(query.atom(atom).position(variable)))
                 .map(Tally::slots)
                 .toArray(long[][]::new);
         double[] usual = Arrays.stream(slots)
@@ -165,13 +171,15 @@ final class Ordering {
             start(first);
             while (bound.cardinality() < holders.length) {
                 IntStream.range(0, query.size())
-                        .filter(atom -> Query.has(tested & touched & ~scanned, atom) && unbound(atom).isEmpty())
+                        .filter(atom -> Query.has(tested & touched & ~scanned, atom)
+                                && unbound(atom).isEmpty())
                         .forEach(this::scan);
                 IntStream.range(0, holders.length)
                         .filter(variable -> !bound.get(variable) && (holders[variable] & touched) != 0)
                         .boxed()
                         .min(Comparator.comparingDouble(this::growth))
-                        .ifPresentOrElse(this::bind, () -> start(Long.numberOfTrailingZeros(holders[bound.nextClearBit(0)])));
+                        .ifPresentOrElse(
+                                this::bind, () -> start(Long.numberOfTrailingZeros(holders[bound.nextClearBit(0)])));
             }
             for (int atom : Query.members(query.allAtoms() & ~scanned)) {
                 tuples *= query.atom(atom).keys().isEmpty() ? rows(atom) : 1;
@@ -247,7 +255,8 @@ final class Ordering {
             for (Atom.Key key : query.atom(atom).keys()) {
                 known *= bound.get(key.variable()) ? distinct[atom][key.variable()] : 1;
             }
-            double all = unbound(atom).size() == 1 ? rows(atom) : Math.min(rows(atom), known * distinct[atom][variable]);
+            double all =
+                    unbound(atom).size() == 1 ? rows(atom) : Math.min(rows(atom), known * distinct[atom][variable]);
             return all / Math.min(rows(atom), known);
         }
 
@@ -261,7 +270,10 @@ final class Ordering {
         }
 
         private double tightest(double[] byAtom) {
-            return IntStream.of(Query.members(scanned)).mapToDouble(atom -> byAtom[atom]).min().orElse(1);
+            return IntStream.of(Query.members(scanned))
+                    .mapToDouble(atom -> byAtom[atom])
+                    .min()
+                    .orElse(1);
         }
 
         /** Work is repeated at every coordinate of the variables that are neither bound nor the given atom's. */

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 /** The grid for a join like {@code transfers(a,b) transfers(b,c) transfers(c,a)}, from table sizes alone. */
 public final class PaperPlan {
     private static final int MAX_WORKERS = 1_000_000;
-    private static final Pattern ATOM = Pattern.compile("\\G[\\s,]*([\\w.]+)\\s*\\((\\s*\\w+\\s*(?:,\\s*\\w+\\s*)*)\\)");
+    private static final Pattern ATOM =
+            Pattern.compile("\\G[\\s,]*([\\w.]+)\\s*\\((\\s*\\w+\\s*(?:,\\s*\\w+\\s*)*)\\)");
 
     private final Query query;
     private final List<String> tables;
@@ -36,7 +37,8 @@ public final class PaperPlan {
             double size = rows.get(table);
             require(size >= 0 && size < 1e18, "Table %s cannot have %s rows", table, size);
         }
-        rows.keySet().forEach(table -> require(tables.contains(table), "The join has no table %s, only %s", table, tables));
+        rows.keySet()
+                .forEach(table -> require(tables.contains(table), "The join has no table %s, only %s", table, tables));
         var profiles = query.atoms().stream()
                 .map(atom -> Profile.ofSize(rows.get(tables.get(atom.source()))))
                 .toList();
@@ -79,7 +81,8 @@ public final class PaperPlan {
                 .formatted(best.cells(), workers, workers - best.cells(), folded ? "; the self-join is folded" : ""));
         shares().forEach((variable, share) -> text.append("  share %,5d  %s (fractional, unfolded: %.2f)%n"
                 .formatted(share, variable, fractionalShares().get(variable))));
-        copies().forEach((table, copies) -> text.append("  %,11.1f  copies of each row of %s%n".formatted(copies, table)));
+        copies().forEach((table, copies) ->
+                text.append("  %,11.1f  copies of each row of %s%n".formatted(copies, table)));
         String line = "%-19s %,20.0f rows shuffled, %,17.0f to the busiest worker%n";
         text.append(line.formatted("This plan", best.rows(), best.load()));
         text.append(line.formatted("Textbook cube", textbook.rows(), textbook.load()));
@@ -110,7 +113,8 @@ public final class PaperPlan {
         Map<String, Double> copies = new LinkedHashMap<>();
         best.parties().forEach(party -> {
             long atoms = best.atoms(party);
-            String table = tables.get(query.atom(Long.numberOfTrailingZeros(atoms)).source());
+            String table =
+                    tables.get(query.atom(Long.numberOfTrailingZeros(atoms)).source());
             copies.merge(table, best.rows(party) / Math.max(1, best.facts().rows(atoms)), Double::sum);
         });
         copies.replaceAll((table, count) -> Math.round(100 * count) / 100.0);
@@ -123,7 +127,8 @@ public final class PaperPlan {
         Matcher match = ATOM.matcher(text);
         int end = 0;
         while (match.find()) {
-            List<String> names = Arrays.stream(match.group(2).split(",")).map(String::strip).toList();
+            List<String> names =
+                    Arrays.stream(match.group(2).split(",")).map(String::strip).toList();
             var keys = IntStream.range(0, names.size())
                     .filter(column -> names.indexOf(names.get(column)) == column)
                     .mapToObj(column -> new Atom.Key(number(variables, names.get(column)), column))

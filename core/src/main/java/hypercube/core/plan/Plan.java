@@ -1,6 +1,7 @@
 package hypercube.core.plan;
 
 import hypercube.core.join.JoinOrder;
+import hypercube.core.query.Query;
 import java.util.List;
 import java.util.Map;
 
@@ -13,4 +14,10 @@ import java.util.Map;
  * @param notes what was done and what it saved, in an analyst's words
  */
 public record Plan(
-        Grid grid, JoinOrder order, Map<String, Integer> shares, double workNanos, boolean piecewise, List<String> notes) {}
+        Query query,
+        Grid grid,
+        JoinOrder order,
+        Map<String, Integer> shares,
+        double workNanos,
+        boolean piecewise,
+        List<String> notes) {}

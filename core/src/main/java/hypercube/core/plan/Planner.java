@@ -44,12 +44,6 @@ public final class Planner {
         this.ordering = new Ordering(facts);
     }
 
-    /** What the plain HyperCube ships to this many workers, for atoms of these sizes. */
-    public static double textbookRows(Query query, double[] rows, int workers) {
-        var sizes = new Facts(query, Arrays.stream(rows).mapToObj(Profile::ofSize).toList());
-        return ShareSearch.best(sizes, new Layouts(sizes, List.of()).separate(), workers).rows();
-    }
-
     /** About what {@link #plan} would ship, found quickly. */
     public double bytes() {
         return contenders(capacity.nominalWorkers()).get(0).bytes();
@@ -69,6 +63,7 @@ public final class Planner {
         }
         Shares shares = best.shares();
         return new Plan(
+                query,
                 new Grid(best, refinement(shares)),
                 ordering.best(shares),
                 namedShares(best),
@@ -112,7 +107,8 @@ public final class Planner {
                 .toArray();
         int bands = (int) IntStream.of(caps).filter(cap -> cap == 1).count();
         int each = (int) Math.min(4, Math.pow(cells, 1.0 / (bands + 1)));
-        int[] shares = ShareSearch.best(facts, layout, cells / (int) Math.pow(each, bands), caps).shares();
+        int[] shares = ShareSearch.best(facts, layout, cells / (int) Math.pow(each, bands), caps)
+                .shares();
         Arrays.setAll(shares, dimension -> caps[dimension] == 1 ? each : shares[dimension]);
         return new Shares(facts, layout, shares);
     }
@@ -162,7 +158,8 @@ public final class Planner {
     }
 
     private double workNanos(Shares shares) {
-        double requests = capacity.machines() * Math.min(4.0, shares.layout().parties().size());
+        double requests =
+                capacity.machines() * Math.min(4.0, shares.layout().parties().size());
         return SHIP_NANOS * shares.rows()
                 + VISIT_NANOS * shares.visits()
                 + STEP_NANOS * ordering.steps()

@@ -54,7 +54,10 @@ final class ShareSearch {
         this.parties = layout.parties().size();
         this.fractions = new double[caps.length][cells + 2][];
         this.lastHeld = layout.parties().stream()
-                .mapToInt(party -> party.holds().stream().mapToInt(Layout.Hold::dimension).max().orElse(-1))
+                .mapToInt(party -> party.holds().stream()
+                        .mapToInt(Layout.Hold::dimension)
+                        .max()
+                        .orElse(-1))
                 .toArray();
         this.shares = new int[caps.length];
     }

@@ -35,7 +35,9 @@ record Shares(Facts facts, Layout layout, int[] shares) {
     }
 
     double rows(int party) {
-        return cells() * tileRows(party) * (layout.core() == 0 ? 1 : layout.folding(shares[0]).meanTiles()[party]);
+        return cells()
+                * tileRows(party)
+                * (layout.core() == 0 ? 1 : layout.folding(shares[0]).meanTiles()[party]);
     }
 
     double bytes() {

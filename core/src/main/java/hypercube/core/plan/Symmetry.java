@@ -63,8 +63,8 @@ record Symmetry(long core, List<Integer> variables) {
             known = palette.size();
         }
         return IntStream.of(held)
-                .filter(variable -> IntStream.of(held)
-                        .anyMatch(other -> other != variable && colours[other] == colours[variable]))
+                .filter(variable ->
+                        IntStream.of(held).anyMatch(other -> other != variable && colours[other] == colours[variable]))
                 .boxed()
                 .toList();
     }

@@ -21,8 +21,12 @@ public final class Bounds {
         Map<List<Measure>, Bound> best = new LinkedHashMap<>();
         stated.forEach(bound -> offer(best, bound));
         for (Measure middle : measures(stated)) {
-            var into = best.values().stream().filter(bound -> bound.high().equals(middle)).toList();
-            var onward = best.values().stream().filter(bound -> bound.low().equals(middle)).toList();
+            var into = best.values().stream()
+                    .filter(bound -> bound.high().equals(middle))
+                    .toList();
+            var onward = best.values().stream()
+                    .filter(bound -> bound.low().equals(middle))
+                    .toList();
             into.forEach(first -> onward.forEach(second -> offer(best, first.through(second))));
         }
         var all = new LinkedHashSet<>(best.values());

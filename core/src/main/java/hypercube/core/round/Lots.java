@@ -96,10 +96,13 @@ final class Lots {
         Map<Cell, List<Parts>> waiting = new LinkedHashMap<>();
         lot.waiting.stream()
                 .sorted(Comparator.comparingInt(slice -> slice.parts().from()))
-                .forEach(slice -> join(waiting.computeIfAbsent(slice.cell(), cell -> new ArrayList<>()), slice.parts()));
+                .forEach(
+                        slice -> join(waiting.computeIfAbsent(slice.cell(), cell -> new ArrayList<>()), slice.parts()));
         Map<Cell, List<Parts>> pieces = new LinkedHashMap<>();
         waiting.forEach((cell, parts) -> refine(cell).forEach(piece -> pieces.put(piece, parts)));
-        long rows = pieces.keySet().stream().mapToLong(piece -> totals.rows().sum(piece.tiles())).sum();
+        long rows = pieces.keySet().stream()
+                .mapToLong(piece -> totals.rows().sum(piece.tiles()))
+                .sum();
         if (pieces.size() < 2 || rows - lot.rows() > extraRows) {
             return 1;
         }

@@ -75,13 +75,15 @@ public final class Placement {
     private final Lots lots;
     private final Ledger ledger;
     private final Seat[] seats;
-    private final Map<Long, Worker> workers = new HashMap<>();
-    private final Set<Long> revoked = new HashSet<>();
+    private final Map<Attempt, Worker> workers = new HashMap<>();
+    private final Set<Attempt> revoked = new HashSet<>();
+    /** Tasks that have been given work, and would lose it by declining. */
+    private final Set<Long> employed = new HashSet<>();
+
     private final List<BlockReport.Event> events = new ArrayList<>();
     private final long[] cellMillis;
     private final int slices;
     private int unsealed;
-    private int busy;
     private int finishedSlices;
     private long usualFetchMillis;
     private long startedMillis;
@@ -115,6 +117,10 @@ public final class Placement {
         return lots.cellRows();
     }
 
+    public synchronized boolean isFinished() {
+        return unsealed == 0;
+    }
+
     public synchronized double progress() {
         return unsealed == 0 ? 1 : Math.min(1, (double) finishedSlices / Math.max(1, slices));
     }
@@ -141,10 +147,10 @@ public final class Placement {
     public synchronized Answer claim(Attempt attempt, Set<Integer> held) {
         startedMillis = startedMillis == 0 ? cluster.millis() : startedMillis;
         reap();
-        if (revoked.contains(attempt.task())) {
+        if (revoked.contains(attempt)) {
             return new Answer.Revoked();
         }
-        Worker worker = workers.computeIfAbsent(attempt.task(), task -> new Worker(attempt));
+        Worker worker = workers.computeIfAbsent(attempt, Worker::new);
         Seat seat = seats[attempt.seat()];
         finishSlice(worker);
         if (seat.sealed != null) {
@@ -154,7 +160,7 @@ public final class Placement {
         if (seat.owner != null && seat.owner != worker) {
             if (seat.owner != sufficient) {
                 worker.duplicate = true;
-                return waitAWhile();
+                return seat.owner.attempt.task() == attempt.task() ? new Answer.Revoked() : waitAWhile();
             }
             revoke(sufficient);
         }
@@ -164,7 +170,7 @@ public final class Placement {
 
     /** The attempt failed. Its executor keeps the lot that it was in. */
     public synchronized void failed(Attempt attempt) {
-        Worker worker = workers.get(attempt.task());
+        Worker worker = workers.get(attempt);
         if (worker != null) {
             if (worker.lot != null) {
                 worker.lot.keeper = attempt.executor();
@@ -175,7 +181,7 @@ public final class Placement {
 
     /** The attempt succeeded without reading to the end. */
     public synchronized void stoppedEarly(Attempt attempt) {
-        Worker worker = workers.remove(attempt.task());
+        Worker worker = workers.remove(attempt);
         if (worker != null) {
             finishSlice(worker);
             if (seats[attempt.seat()].owner == worker && sufficient == null) {
@@ -206,10 +212,10 @@ public final class Placement {
         if (next.isEmpty()) {
             next = neediest(worker);
             if (next.isEmpty()) {
-                return busy > 0 && cluster.hasSlotsToSpare() ? waitAWhile() : seal(worker, seat);
+                return cluster.hasSlotsToSpare() && othersAreWorking(worker) ? waitAWhile() : seal(worker, seat);
             }
         } else if (belongsElsewhere(next.get(), worker)) {
-            if (worker.taken.isEmpty() && isPatient()) {
+            if (mayDecline(worker)) {
                 return dismiss(worker, new Answer.Decline());
             }
             if (!worker.taken.isEmpty() && !obliged) {
@@ -263,7 +269,7 @@ public final class Placement {
             boolean keptElsewhere = keeper != null && cluster.executors().contains(keeper);
             if (askedAgain) {
                 ledger.allow(next.lot.manifest);
-            } else if (keptElsewhere && 2 * next.lot.rows() > slack() && worker.taken.isEmpty() && isPatient()) {
+            } else if (keptElsewhere && 2 * next.lot.rows() > slack() && mayDecline(worker)) {
                 return dismiss(worker, new Answer.Decline());
             } else {
                 next.lot.keeper = worker.attempt.executor();
@@ -281,7 +287,6 @@ public final class Placement {
             lot.keeper = null;
             lot.startedMillis = lot.workers++ == 0 ? cluster.millis() : lot.startedMillis;
             worker.lot = lot;
-            busy++;
             lots.review(lot);
         }
         return answer;
@@ -300,6 +305,7 @@ public final class Placement {
         }
         worker.fetching = worker.taken.isEmpty() || worker.taken.get(worker.taken.size() - 1).lot != lot;
         worker.taken.add(next);
+        employed.add(worker.attempt.task());
         worker.sinceMillis = cluster.millis();
         return new Answer.Work(next.slice, lot.id, fetches ? lot.manifest : null, keep);
     }
@@ -324,7 +330,6 @@ public final class Placement {
         if (lot != null) {
             worker.lot = null;
             lot.workers--;
-            busy--;
             lots.review(lot);
         }
         return lot;
@@ -339,7 +344,7 @@ public final class Placement {
 
     /** The attempt will not ask again. It has sealed its seat, or has taken nothing of its own. */
     private Answer dismiss(Worker worker, Answer answer) {
-        workers.remove(worker.attempt.task());
+        workers.remove(worker.attempt);
         Seat seat = seats[worker.attempt.seat()];
         seat.owner = seat.owner == worker ? null : seat.owner;
         return answer;
@@ -348,7 +353,11 @@ public final class Placement {
     private void reap() {
         if (cluster.millis() - reapedMillis >= REAP_EVERY_MILLIS) {
             reapedMillis = cluster.millis();
-            List<Worker> dead = cluster.ended(workers.keySet()).stream().map(workers::get).toList();
+            Set<Long> ended =
+                    cluster.ended(workers.keySet().stream().map(Attempt::task).toList());
+            List<Worker> dead = workers.values().stream()
+                    .filter(worker -> ended.contains(worker.attempt.task()))
+                    .toList();
             dead.stream().map(worker -> worker.attempt.executor()).distinct().forEach(executor -> {
                 ledger.forget(executor);
                 note("Executor %s is lost, and its slices wait for others".formatted(executor));
@@ -373,7 +382,7 @@ public final class Placement {
 
     /** Returns the lots that have slices waiting again. */
     private List<Lot> revoke(Worker worker) {
-        revoked.add(worker.attempt.task());
+        revoked.add(worker.attempt);
         sufficient = sufficient == worker ? null : sufficient;
         boolean owner = seats[worker.attempt.seat()].owner == worker;
         leave(worker);
@@ -394,9 +403,17 @@ public final class Placement {
     }
 
     /** Declining waits for a slot on the right executor, which is worth some time and not all. */
-    private boolean isPatient() {
+    private boolean mayDecline(Worker worker) {
+        if (employed.contains(worker.attempt.task())) {
+            return false;
+        }
         impatientMillis = Math.min(impatientMillis, cluster.millis() + PATIENCE_MILLIS);
         return cluster.millis() < impatientMillis;
+    }
+
+    private boolean othersAreWorking(Worker worker) {
+        return workers.values().stream()
+                .anyMatch(other -> other.lot != null && other.attempt.task() != worker.attempt.task());
     }
 
     private Answer waitAWhile() {

@@ -35,11 +35,17 @@ public record Band(Measure anchor, Map<Integer, Reach> reaches) implements Seria
     public static Band around(Measure anchor, Query query) {
         var itself = new Bound(anchor, anchor, 1, 0, 0);
         Map<Integer, Reach> reaches = new TreeMap<>(Map.of(anchor.atom(), new Reach(itself, itself)));
-        List<Bound> below = query.bounds().stream().filter(bound -> bound.high().equals(anchor)).toList();
-        List<Bound> above = query.bounds().stream().filter(bound -> bound.low().equals(anchor)).toList();
+        List<Bound> below = query.bounds().stream()
+                .filter(bound -> bound.high().equals(anchor))
+                .toList();
+        List<Bound> above = query.bounds().stream()
+                .filter(bound -> bound.low().equals(anchor))
+                .toList();
         IntStream.range(0, query.size()).forEach(atom -> {
-            Optional<Bound> low = below.stream().filter(bound -> bound.low().atom() == atom).findFirst();
-            Optional<Bound> high = above.stream().filter(bound -> bound.high().atom() == atom).findFirst();
+            Optional<Bound> low =
+                    below.stream().filter(bound -> bound.low().atom() == atom).findFirst();
+            Optional<Bound> high =
+                    above.stream().filter(bound -> bound.high().atom() == atom).findFirst();
             if (low.isPresent() && high.isPresent()) {
                 reaches.put(atom, new Reach(low.get(), high.get()));
             }

@@ -8,7 +8,8 @@ import java.util.stream.IntStream;
 public record Cell(List<Region> regions) implements Serializable {
     public int[] tiles() {
         return regions.stream()
-                .flatMapToInt(region -> IntStream.range(0, region.firstTile().length).flatMap(region::tiles))
+                .flatMapToInt(
+                        region -> IntStream.range(0, region.firstTile().length).flatMap(region::tiles))
                 .sorted()
                 .distinct()
                 .toArray();

@@ -24,7 +24,8 @@ public record Cargo(long atoms, int[] columns) implements Serializable {
     long unpackedBytes(List<Block> blocks) {
         long rowBytes = (long) Long.BYTES * columns.length + Index.ROW_BYTES * Math.min(3, Long.bitCount(atoms));
         return blocks.stream()
-                .mapToLong(block -> block.header().rows() * rowBytes + block.header().heapBytes())
+                .mapToLong(block ->
+                        block.header().rows() * rowBytes + block.header().heapBytes())
                 .sum();
     }
 }

@@ -45,7 +45,9 @@ public final class Holding implements AutoCloseable {
     /** Checks a stretch of a mapper's file and keeps its bytes. Its blocks count only once they are {@link #add}ed. */
     public List<Block> receive(byte[] bytes) {
         List<BlockHeader> headers = new ArrayList<>();
-        for (int at = 0; at < bytes.length; at += headers.get(headers.size() - 1).length()) {
+        for (int at = 0;
+                at < bytes.length;
+                at += headers.get(headers.size() - 1).length()) {
             headers.add(BlockHeader.read(bytes, at));
         }
         long start = spool == null ? 0 : spool.append(bytes);
@@ -66,8 +68,8 @@ public final class Holding implements AutoCloseable {
     }
 
     public synchronized void add(List<Block> blocks) {
-        blocks.forEach(block ->
-                tiles.computeIfAbsent(block.header().tile(), tile -> new ArrayList<>()).add(block));
+        blocks.forEach(block -> tiles.computeIfAbsent(block.header().tile(), tile -> new ArrayList<>())
+                .add(block));
     }
 
     /** Throws unless every tile has just the rows that the mappers wrote, so that none is missing or doubled. */

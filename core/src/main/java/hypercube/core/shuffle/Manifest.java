@@ -26,7 +26,10 @@ public record Manifest(int[] tiles, long[] weights, List<Run> runs, long rows, l
                 runs.add(new Run(tile, tile + 1));
             }
         }
-        long[] weights = IntStream.of(tiles).mapToLong(tile -> totals.weights().values()[tile]).toArray();
-        return new Manifest(tiles, weights, runs, totals.rows().sum(tiles), totals.bytes().sum(tiles));
+        long[] weights = IntStream.of(tiles)
+                .mapToLong(tile -> totals.weights().values()[tile])
+                .toArray();
+        return new Manifest(
+                tiles, weights, runs, totals.rows().sum(tiles), totals.bytes().sum(tiles));
     }
 }

@@ -1,8 +1,29 @@
 package hypercube.core.shuffle;
 
+import java.util.concurrent.atomic.AtomicLong;
+
 /** The host's account of an executor's memory. Whoever is refused works from disk instead, and never waits. */
 public interface Memory {
     boolean tryReserve(long bytes);
 
     void release(long bytes);
+
+    /** A part of this memory that never holds more than the limit. */
+    default Memory capped(long limit) {
+        var held = new AtomicLong();
+        return new Memory() {
+            @Override
+            public boolean tryReserve(long bytes) {
+                boolean granted = held.addAndGet(bytes) <= limit && Memory.this.tryReserve(bytes);
+                held.addAndGet(granted ? 0 : -bytes);
+                return granted;
+            }
+
+            @Override
+            public void release(long bytes) {
+                Memory.this.release(bytes);
+                held.addAndGet(-bytes);
+            }
+        };
+    }
 }

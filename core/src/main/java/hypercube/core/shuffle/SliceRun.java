@@ -55,7 +55,9 @@ public final class SliceRun implements AutoCloseable {
                     return false;
                 }
                 Region region = regions.next();
-                inputs = unpacked == null ? new Batches(region) : List.of(holding.inputs(region, unpacked)).iterator();
+                inputs = unpacked == null
+                        ? new Batches(region)
+                        : List.of(holding.inputs(region, unpacked)).iterator();
             }
             join.start(inputs.next(), slice.parts());
         }

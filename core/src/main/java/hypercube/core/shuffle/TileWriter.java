@@ -50,8 +50,10 @@ public final class TileWriter {
 
     /** Returns a digest of how many rows went to which tile, which a second attempt must match. */
     public long write(int source, int split, Iterator<Chunk> chunks) {
-        List<Lane> lanes = routing.lanes().stream().filter(lane -> lane.source() == source).toList();
-        List<Router> routers = lanes.stream().map(lane -> new Router(lane, split)).toList();
+        List<Lane> lanes =
+                routing.lanes().stream().filter(lane -> lane.source() == source).toList();
+        List<Router> routers =
+                lanes.stream().map(lane -> new Router(lane, split)).toList();
         digest = 0;
         chunks.forEachRemaining(chunk -> {
             for (int index = 0; index < lanes.size(); index++) {

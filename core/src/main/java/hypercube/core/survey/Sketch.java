@@ -58,7 +58,7 @@ public final class Sketch implements Serializable {
     public final class Split {
         private final int split;
         private final long readers;
-        private final List<Measure> floating;
+        private final List<Measure> doubtful;
         private final Sample.Builder sample;
         private final Names names;
         private boolean spotted;
@@ -66,7 +66,8 @@ public final class Sketch implements Serializable {
         private Split(Query query, int split, int quota, Names names) {
             this.split = split;
             this.readers = query.readers(query.atom(probe.atom()).source());
-            this.floating = measures(query, probe.twins()).filter(Measure::floating).toList();
+            this.doubtful =
+                    measures(query, probe.twins()).filter(Measure::mayBeWild).toList();
             this.sample = new Sample.Builder(sampled, quota, split);
             this.names = names;
         }
@@ -82,7 +83,8 @@ public final class Sketch implements Serializable {
             }
             sample.add(chunk, live, readers);
             Column[] columns = chunk.rows().columns();
-            tallies.forEach((column, tally) -> tally(tally, columns[column], live, count == chunk.rows().size()));
+            tallies.forEach((column, tally) ->
+                    tally(tally, columns[column], live, count == chunk.rows().size()));
             fingerprints.forEach((column, all) -> all.add(distinctFingerprints(columns[column].words(), live)));
             for (int column = 0; column < columns.length; column++) {
                 if (columns[column] != null && columns[column].heap() != null) {
@@ -90,7 +92,7 @@ public final class Sketch implements Serializable {
                     heapBytes.merge(column, Math.rint(share * columns[column].heap().length), Double::sum);
                 }
             }
-            for (Measure measure : floating) {
+            for (Measure measure : doubtful) {
                 long[] words = columns[measure.column()].words();
                 if (Bits.count(Bits.keep(live, row -> measure.isWild(words[row]))) > 0) {
                     wildColumns.add(measure.column());

@@ -40,9 +40,11 @@ public final class Survey {
         this.profiles = new Profile[query.size()];
         this.sketches = new Sketch[query.size()];
         run(passes.twins().stream().map(twins -> probe(twins, List.of())).toList());
-        this.bounds = Bounds.closure(query.bounds().stream().filter(this::isTame).toList());
+        this.bounds =
+                Bounds.closure(query.bounds().stream().filter(this::isTame).toList());
         this.unpruned = profiles();
-        this.sketchBytesPerAtom = (double) passes.bytesReceived() / passes.twins().size();
+        this.sketchBytesPerAtom =
+                (double) passes.bytesReceived() / passes.twins().size();
     }
 
     /** The query with the bounds that hold for this data, chains included. */
@@ -88,13 +90,16 @@ public final class Survey {
         List<Profile> forecast = cascade.forecast();
         double saved = shuffledBytes.applyAsDouble(unpruned) - shuffledBytes.applyAsDouble(forecast);
         double dropped = IntStream.range(0, query.size())
-                .mapToDouble(atom -> unpruned.get(atom).rows() - forecast.get(atom).rows())
+                .mapToDouble(
+                        atom -> unpruned.get(atom).rows() - forecast.get(atom).rows())
                 .sum();
         double cost = cascade.waves().stream().mapToInt(Long::bitCount).sum() * sketchBytesPerAtom
                 + cascade.links().stream().mapToDouble(this::cost).sum();
         if (saved > MARGIN * cost) {
-            follow(cascade, link -> link.kept() <= MOST_KEPT_WHEN_MEASURED
-                    && (1 - link.kept()) * unpruned.get(link.to()).rows() * saved / dropped > cost(link));
+            follow(
+                    cascade,
+                    link -> link.kept() <= MOST_KEPT_WHEN_MEASURED
+                            && (1 - link.kept()) * unpruned.get(link.to()).rows() * saved / dropped > cost(link));
         }
     }
 

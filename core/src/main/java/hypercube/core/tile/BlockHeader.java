@@ -40,7 +40,11 @@ public record BlockHeader(int length, int tile, int rows, int heapBytes, long we
     }
 
     private boolean fits(int available) {
-        return length >= BYTES && length <= available && rows > 0 && rows <= MAX_ROWS && heapBytes >= 0
+        return length >= BYTES
+                && length <= available
+                && rows > 0
+                && rows <= MAX_ROWS
+                && heapBytes >= 0
                 && heapBytes <= length;
     }
 

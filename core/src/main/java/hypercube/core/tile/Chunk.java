@@ -35,7 +35,7 @@ public final class Chunk {
         return statedRows[atom];
     }
 
-    public Chunk with(int atom, long[] bits) {
+    public Chunk narrowed(int atom, long[] bits) {
         long[][] changed = live.clone();
         changed[atom] = bits;
         return new Chunk(rows, changed, statedRows);

@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 /** One word for each row. A value too wide for a word lies in the heap, and its word says where. A null's word is 0. */
 public final class Column implements Serializable {
     private static final long serialVersionUID = 1;
+    private static final long NULL_DIGEST = 0xD6E8FEB86659FD93L;
 
     private final long[] words;
     private final boolean[] nulls;
@@ -62,6 +63,9 @@ public final class Column implements Serializable {
     }
 
     long digest(int row) {
+        if (isNull(row)) {
+            return NULL_DIGEST;
+        }
         if (heap == null) {
             return words[row];
         }

@@ -1,0 +1,111 @@
+package hypercube.core.plan;
+
+import hypercube.core.query.Atom;
+import hypercube.core.query.Query;
+import hypercube.core.report.BlockEstimate;
+import hypercube.core.route.Lane;
+import hypercube.core.shuffle.TileTotals;
+import hypercube.core.survey.Profile;
+import hypercube.core.survey.Survey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Puts a block's estimate together from its survey, its plan and its mappers' counts. */
+public final class Estimates {
+    private final Survey survey;
+    private final Query query;
+    private final double[] statedRows;
+    private final Capacity capacity;
+
+    /** @param statedRows by atom, its rows under the query's own filters alone */
+    public Estimates(Survey survey, double[] statedRows, Capacity capacity) {
+        this.survey = survey;
+        this.query = survey.query();
+        this.statedRows = statedRows;
+        this.capacity = capacity;
+    }
+
+    /** For a block in which some atom has no rows. */
+    public BlockEstimate empty() {
+        Map<String, Integer> shares = new LinkedHashMap<>();
+        query.variables().forEach(variable -> shares.put(variable, 1));
+        var notes = List.of("An input has no rows that can join, so nothing is shuffled.");
+        return estimate(1, shares, new double[query.size()], new long[0], notes);
+    }
+
+    public BlockEstimate of(Plan plan, TileTotals totals, long[] cellRows) {
+        long[] tileRows = totals.rows().values();
+        long[] shipped = new long[tileRows.length];
+        plan.grid().cells().stream()
+                .flatMapToInt(cell -> IntStream.of(cell.productive(tileRows).tiles()))
+                .forEach(tile -> shipped[tile] += tileRows[tile]);
+        var facts = new Facts(query, survey.profiles());
+        double[] copies = new double[query.size()];
+        for (Lane lane : plan.grid().routing().lanes()) {
+            double rows = IntStream.of(lane.firstTile())
+                    .flatMap(first -> IntStream.range(first, first + lane.refinement()))
+                    .mapToLong(tile -> shipped[tile])
+                    .sum();
+            IntStream.of(Query.members(lane.atoms())).forEach(atom -> copies[atom] = rows / facts.rows(lane.atoms()));
+        }
+        List<String> notes = new ArrayList<>(filterNotes());
+        notes.addAll(plan.notes());
+        if (plan.piecewise()) {
+            notes.add("A cell is too large for memory, and is joined piece by piece from its executor's disk.");
+        }
+        return estimate(cellRows.length, plan.shares(), copies, cellRows, notes);
+    }
+
+    private List<String> filterNotes() {
+        double stated = Arrays.stream(statedRows).sum();
+        double surveyed = survey.unpruned().stream().mapToDouble(Profile::rows).sum();
+        List<String> notes = new ArrayList<>();
+        if (surveyed < 0.99 * stated) {
+            notes.add("Filters derived from the conditions, and sending equal rows once, leave %,.0f of %,.0f rows."
+                    .formatted(surveyed, stated));
+        }
+        if (survey.filters() > 0) {
+            double pruned =
+                    survey.profiles().stream().mapToDouble(Profile::rows).sum();
+            notes.add("Pruning by %d key filters, of %,d bytes over all workers, leaves %,.0f of %,.0f rows."
+                    .formatted(survey.filters(), survey.filterBytes(), pruned, surveyed));
+        }
+        return notes;
+    }
+
+    private BlockEstimate estimate(
+            int cells, Map<String, Integer> shares, double[] copies, long[] cellRows, List<String> notes) {
+        int workers = capacity.workers().orElse(cells);
+        var sizes = new Facts(
+                query, Arrays.stream(statedRows).mapToObj(Profile::ofSize).toList());
+        Layout textbook = new Layouts(sizes, List.of()).separate();
+        return new BlockEstimate(
+                workers,
+                cells,
+                shares,
+                IntStream.range(0, query.size())
+                        .mapToObj(atom -> describe(atom, copies[atom]))
+                        .toList(),
+                Arrays.stream(cellRows).sum(),
+                Arrays.stream(cellRows).max().orElse(0),
+                Math.round(ShareSearch.best(
+                                sizes, textbook, capacity.workers().orElse(capacity.machines() * capacity.cores()))
+                        .rows()),
+                survey.bytes(),
+                survey.passes(),
+                notes);
+    }
+
+    private BlockEstimate.AtomEstimate describe(int index, double copies) {
+        Atom atom = query.atom(index);
+        var variables = atom.keys().stream()
+                .map(key -> query.variables().get(key.variable()))
+                .toList();
+        long rows = Math.round(survey.profiles().get(index).rows());
+        return new BlockEstimate.AtomEstimate(atom.name(), variables, rows, copies);
+    }
+}

@@ -1,0 +1,49 @@
+package hypercube.spark
+
+import hypercube.spark.recognise.Block
+import hypercube.spark.round.Round
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.plans.QueryPlan
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LeafNode, LogicalPlan, Statistics}
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.{LeafExecNode, SparkPlan, SparkStrategy}
+import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
+
+/**
+ * A block of inner joins. It is a leaf, since its inputs are planned when it runs and knows what it wants of them.
+ *
+ * @param counted whether the last column says how many times the row is in the join
+ */
+final case class CubeJoin(output: Seq[Attribute], block: Block, counted: Boolean) extends LeafNode {
+  override def innerChildren: Seq[QueryPlan[_]] = block.sources.map(_.plan)
+
+  /** Unknown, so that Spark does not broadcast it on a guess. */
+  override def computeStats(): Statistics = Statistics(conf.defaultSizeInBytes)
+}
+
+final case class CubeJoinExec(output: Seq[Attribute], @transient block: Block, counted: Boolean) extends LeafExecNode {
+  @transient private lazy val joined = {
+    val round = new Round(session, block, Settings.tuning(conf))
+    val watch = Watches.current(session).getOrElse(Watches.begin(session))
+    watch.follow(round.progress)
+    round.run(counted, () => watch.announce())
+  }
+
+  override protected def doExecute(): RDD[InternalRow] = joined
+}
+
+/** Plans the blocks, and takes note of the joins that are left. */
+private final class PlanCubeJoins(session: SparkSession) extends SparkStrategy {
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case CubeJoin(output, block, counted) => Seq(CubeJoinExec(output, block, counted))
+    case join: Join =>
+      if (!isAdapting(join)) Watches.current(session).foreach(_.leftToSpark(RecogniseBlocks.whyNot(join)))
+      Nil
+    case _ => Nil
+  }
+
+  /** Adaptive execution plans a join again after each stage. */
+  private def isAdapting(join: Join) = join.exists(_.isInstanceOf[LogicalQueryStage])
+}

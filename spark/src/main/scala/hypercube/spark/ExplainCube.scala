@@ -1,0 +1,51 @@
+package hypercube.spark
+
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.report.{BlockEstimate, Estimate}
+import hypercube.spark.round.{Round, Scans}
+import org.apache.spark.sql.{Row, SparkSession, classic}
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.plans.logical.{Command, Join, LogicalPlan}
+import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
+import org.apache.spark.sql.execution.command.{ExecutedCommandExec, ExplainCommand, LeafRunnableCommand}
+import org.apache.spark.sql.hypercube.Plans
+
+/** Spark's EXPLAIN, with the estimate before it. */
+private final case class ExplainCube(explain: ExplainCommand) extends LeafRunnableCommand {
+  override def output: Seq[Attribute] = explain.output
+
+  override def run(session: SparkSession): Seq[Row] = Watches.aside(session) {
+    val spark = explain.run(session)
+    val planned = !spark.head.getString(0).startsWith("Error occurred") && !explain.logicalPlan.isInstanceOf[Command]
+    val engine = session.asInstanceOf[classic.SparkSession]
+    Option
+      .when(planned)(ExplainCube.estimate(engine, engine.sessionState.executePlan(explain.logicalPlan).optimizedPlan))
+      .filter(estimate => !(estimate.blocks.isEmpty && estimate.fallbacks.isEmpty && estimate.leftOut.isEmpty))
+      .fold(spark)(estimate => Seq(Row(s"== Hypercube ==\n${estimate.text}\n${spark.head.getString(0)}")))
+  }
+}
+
+private object ExplainCube extends SparkStrategy {
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case explain: ExplainCommand => Seq(ExecutedCommandExec(ExplainCube(explain)))
+    case _ => Nil
+  }
+
+  /** Surveys the blocks whose inputs can be read where they lie, and names the others. */
+  def estimate(session: classic.SparkSession, optimised: LogicalPlan): Estimate = {
+    val blocks = Seq.newBuilder[BlockEstimate]
+    val fallbacks, leftOut = Seq.newBuilder[String]
+    def visit(plan: LogicalPlan): Unit = plan.collectWithSubqueries {
+      case CubeJoin(_, block, _) =>
+        val computed = block.sources.map(_.plan).filterNot(Scans.isPlain)
+        computed.foreach(input => visit(Plans.resume(session, input).optimizedPlan))
+        if (computed.isEmpty) blocks += new Round(session, block, Settings.tuning(session.sessionState.conf)).rehearse()
+        else
+          leftOut += s"the join of $block, since an input shuffles or is not deterministic, and must be computed first"
+      case join: Join => fallbacks += RecogniseBlocks.whyNot(join)
+    }
+    session.withActive(visit(optimised))
+    new Estimate(blocks.result().asJava, fallbacks.result().distinct.asJava, leftOut.result().asJava)
+  }
+}

@@ -1,0 +1,81 @@
+package hypercube.spark.columns
+
+import scala.collection.mutable
+
+import hypercube.core.query.Query
+import hypercube.core.tile.{Bits, Chunk, Column, Range, Rows}
+import org.apache.spark.sql.catalyst.expressions._
+
+/**
+ * An atom's filters, over the columns that are scanned. They are applied in this order.
+ *
+ * @param derived ranges that the query only implies
+ */
+final case class Filters(stated: Seq[Range], residual: Option[Expression], derived: Seq[Range])
+
+/**
+ * A column of a source, as an expression over those that are scanned.
+ *
+ * @param users the atoms that need it. It is computed for their rows alone, since their filters may guard it
+ * @param shown if it is the hash of a key, that key in terms of the source's other columns
+ */
+final case class Made(value: Expression, users: Long, shown: Seq[Expression])
+
+/** How the scanned rows of a source become a chunk: which rows each atom keeps, and which columns are made of them. */
+final case class Selection(atoms: Int, filters: Map[Int, Filters], columns: Seq[Made]) {
+
+  /** The key in a column, for people. */
+  def name(chunk: Chunk, column: Int, row: Int): String = {
+    val made = columns(column)
+    val parts = if (made.shown.nonEmpty) made.shown else Seq(BoundReference(column, made.value.dataType, true))
+    val values = new RowsRow(chunk.rows).at(row)
+    parts.map(part => String.valueOf(ToPrettyString(part, Some("UTC")).eval(values)).take(60)).mkString(", ")
+  }
+}
+
+/** Applies a selection. It holds generated code, so each thread needs its own. */
+final class Selector(selection: Selection) {
+  private val predicates = mutable.Map.empty[Expression, BasePredicate]
+  private val projections = mutable.Map.empty[Expression, UnsafeProjection]
+
+  def apply(rows: Rows): Chunk = {
+    val all = Bits.all(rows.size)
+    val live = new Array[Array[Long]](selection.atoms)
+    val statedRows = new Array[Long](selection.atoms)
+    val stated = mutable.Map.empty[(Seq[Range], Option[Expression]), Array[Long]]
+    for ((filters, atoms) <- selection.filters.groupMap(_._2)(_._1)) {
+      val passing = stated.getOrElseUpdate(
+        (filters.stated, filters.residual),
+        filters.residual.foldLeft(keep(rows, all, filters.stated))(keep(rows, _, _)))
+      val kept = keep(rows, passing, filters.derived)
+      for (atom <- atoms) {
+        live(atom) = kept
+        statedRows(atom) = Bits.count(passing).toLong
+      }
+    }
+    val columns = selection.columns.map { made =>
+      made.value match {
+        case scanned: BoundReference => rows.columns()(scanned.ordinal)
+        case computed => compute(rows, Query.members(made.users).map(live).reduce(Bits.or), computed)
+      }
+    }
+    new Chunk(new Rows(rows.size, columns.toArray), live, statedRows)
+  }
+
+  private def keep(rows: Rows, bits: Array[Long], ranges: Seq[Range]): Array[Long] =
+    ranges.foldLeft(bits)((kept, range) => range.keep(rows, kept))
+
+  private def keep(rows: Rows, bits: Array[Long], condition: Expression): Array[Long] = {
+    val predicate = predicates.getOrElseUpdate(condition, Generated.predicate(condition))
+    val row = new RowsRow(rows)
+    Bits.keep(bits, at => predicate.eval(row.at(at)))
+  }
+
+  private def compute(rows: Rows, needed: Array[Long], value: Expression): Column = {
+    val projection = projections.getOrElseUpdate(value, Generated.projection(Seq(value)))
+    val packer = new Packer(Seq(value.dataType), rows.size)
+    val row = new RowsRow(rows)
+    for (at <- 0 until rows.size) if (Bits.has(needed, at)) packer.add(projection(row.at(at))) else packer.addNulls()
+    packer.result().columns()(0)
+  }
+}

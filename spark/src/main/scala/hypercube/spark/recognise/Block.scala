@@ -1,0 +1,26 @@
+package hypercube.spark.recognise
+
+import hypercube.core.query.Query
+import hypercube.spark.columns.{Field, Selection}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+
+/**
+ * Rows that one or more atoms read.
+ *
+ * @param scanned the columns of `plan` that the selection is bound to
+ * @param hint passes at least the rows that any atom keeps, so a scan may skip the others
+ */
+final case class Source(plan: LogicalPlan, scanned: Seq[Attribute], hint: Option[Expression], selection: Selection)
+
+/** What a cell evaluates. The expressions are bound to `fields`, and `conditions` are those of the query, in order. */
+final case class Tuples(fields: Seq[Field], conditions: Seq[Expression], output: Seq[Expression])
+
+/**
+ * A block of inner joins, ready for one round.
+ *
+ * @param round 1, or one more than the longest chain of blocks that feeds this one
+ */
+final class Block(val query: Query, val sources: Seq[Source], val tuples: Tuples, val round: Int) {
+  override def toString: String = query.atoms.stream.map(_.name).toList.toString
+}

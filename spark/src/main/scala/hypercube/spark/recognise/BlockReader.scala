@@ -1,0 +1,165 @@
+package hypercube.spark.recognise
+
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.query.{Atom, Bound, Bounds, Measure, Query}
+import hypercube.spark.columns.{Field, Words}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.util.toPrettySQL
+
+/** Reads flattened joins as atoms, variables, filters, conditions and bounds. */
+final class BlockReader private (joins: Joins, output: Seq[Attribute]) {
+  private val atoms = joins.inputs.indices
+  private val atomOf = atoms.flatMap(atom => joins.inputs(atom).output.map(_.exprId -> atom)).toMap
+
+  private val written = joins.inputs.map(Input.of)
+  private val sources = written
+    .foldLeft(Vector.empty[LogicalPlan]) { (bases, input) =>
+      if (bases.exists(_.sameResult(input.base))) bases else bases :+ input.base
+    }
+    .map(new SourceBuilder(_))
+  private val sourceOf = written.map(input => sources.indexWhere(_.base.sameResult(input.base)))
+  private val inputs = atoms.map(atom => written(atom).rebased(source(atom).base))
+
+  private val (spanning, local) = joins.conditions.partition(atomsOf(_).size > 1)
+  private val equations = spanning.flatMap(Equation.of(_, atomsOf))
+  private val variables = Variable.among(equations)
+  private val others = spanning.filterNot(equations.map(_.condition).contains)
+  private val confirmations = variables.filterNot(_.isExact).flatMap(_.equations).map(_.condition)
+  private val conditions = spanning.filter((others ++ confirmations).contains)
+  private val inequalities = others.map(condition => condition -> Inequality.of(condition).filter(spansAtoms)).toMap
+  private val names = atomNames
+
+  private def read(): Block = {
+    val bounds = others
+      .flatMap(inequalities)
+      .map { inequality =>
+        val (low, high) = inequality.columns.get
+        inequality.bound(measure(low), measure(high))
+      }
+      .filter(_.isSound)
+    filter()
+    derive(bounds)
+
+    val used = (output ++ conditions.flatMap(_.references)).distinctBy(_.exprId)
+    val fields = used.map(field => Field(atomOf(field.exprId), column(atomOf(field.exprId), field)))
+    def bind(expression: Expression) = expression.transformUp { case field: Attribute =>
+      BoundReference(used.indexWhere(_.exprId == field.exprId), field.dataType, nullable = true)
+    }
+    val keys = atoms.map(keysOf)
+    val described = atoms.map { atom =>
+      val shipped = source(atom).columnsOf(atom).map(Int.box)
+      val listed = output.exists(field => atomOf(field.exprId) == atom)
+      new Atom(names(atom), sourceOf(atom), copied(keys(atom)), copied(shipped), listed)
+    }
+    new Block(
+      new Query(copied(described), copied(variables.map(name)), copied(conditions.map(schedule)), copied(bounds)),
+      sources.map(_.result(atoms.size)),
+      Tuples(fields, conditions.map(bind), output.map(bind)),
+      1 + joins.inputs.map(Joins.rounds).max
+    )
+  }
+
+  /** Each atom's own filters, and last that its keys and measures are not null. */
+  private def filter(): Unit = {
+    val present = equations.filter(_.rejectsNulls).flatMap(_.operands.map(_.value)) ++
+      others.flatMap(inequalities).flatMap(_.excess.terms.keys)
+    val conditions = (local ++ present.map(IsNotNull)).groupBy(atomsOf(_).headOption.getOrElse(0))
+    for (atom <- atoms) {
+      source(atom).filter(atom, inputs(atom).filters ++ conditions.getOrElse(atom, Nil).map(inputs(atom).overBase))
+    }
+  }
+
+  /** Carries each atom's limits over to the others: `t8 >= 0.95^7 * t1` and `t1 >= 10000` filter `t8`. */
+  private def derive(bounds: Seq[Bound]): Unit = {
+    val certain = bounds.filterNot(bound => bound.low.mayBeWild || bound.high.mayBeWild).asJava
+    val stated = Bounds.measures(certain).asScala.map(m => m -> source(m.atom).limits(m.atom, m.column)).toMap
+    val implied = Bounds.closure(certain).asScala.toSeq.flatMap { bound =>
+      val (least, most) = (stated(bound.low).low, stated(bound.high).high)
+      Option.when(most < Long.MaxValue)(bound.low -> Limits.atMost(bound.ceiling(most.toDouble))) ++
+        Option.when(least > Long.MinValue)(bound.high -> Limits.atLeast(bound.floor(least.toDouble)))
+    }
+    for ((measure, limits) <- implied.groupMapReduce(_._1)(_._2)(_.and(_))
+      if stated(measure).and(limits) != stated(measure)) {
+      source(measure.atom).derive(measure.atom, measure.column, limits)
+    }
+  }
+
+  private def keysOf(atom: Int): Seq[Atom.Key] = for {
+    (variable, index) <- variables.zipWithIndex if variable.atoms.contains(atom)
+  } yield {
+    val key = column(atom, variable.key(atom))
+    if (!variable.isExact) {
+      source(atom).show(
+        key,
+        variable
+          .values(atom)
+          .map(_.transformUp { case part: Attribute =>
+            BoundReference(column(atom, part), part.dataType, nullable = true)
+          }))
+    }
+    new Atom.Key(index, key)
+  }
+
+  /**
+   * Hashes and bounds leave little for their own conditions to reject, so those wait for a finished tuple. They may
+   * not if another condition could raise an error without them before it.
+   */
+  private def schedule(condition: Expression): Query.Condition = {
+    def isNearlyKnown(any: Expression) = inequalities.get(any).forall(_.nonEmpty)
+    def cannotFail(any: Expression) = !any.exists {
+      case _: Attribute | _: Literal | _: BinaryComparison | _: And | _: Or | _: Not | _: IsNull | _: IsNotNull => false
+      case _ => true
+    }
+    val late = isNearlyKnown(condition) && conditions.forall(any => isNearlyKnown(any) || cannotFail(any))
+    new Query.Condition(atomsOf(condition).map(1L << _).sum, late)
+  }
+
+  private def spansAtoms(inequality: Inequality): Boolean =
+    inequality.columns.exists { case (low, high) => atomOf(low.exprId) != atomOf(high.exprId) }
+
+  private def measure(field: Attribute): Measure = {
+    val atom = atomOf(field.exprId)
+    val value = inputs(atom).overBase(field)
+    val divisor = inequalities.values.flatten.flatMap(_.divisor).exists { other =>
+      atomOf(other.exprId) == atom && inputs(atom).overBase(other).semanticEquals(value)
+    }
+    new Measure(
+      s"${names(atom)}.${toPrettySQL(value)}",
+      atom,
+      column(atom, field),
+      Words.areFloating(field.dataType),
+      divisor)
+  }
+
+  private def source(atom: Int): SourceBuilder = sources(sourceOf(atom))
+
+  private def column(atom: Int, value: Expression): Int = source(atom).column(atom, inputs(atom).overBase(value))
+
+  private def atomsOf(expression: Expression): Set[Int] = expression.references.map(field => atomOf(field.exprId)).toSet
+
+  /** The aliases that the query gives, where its conditions still show them. */
+  private def atomNames: Seq[String] = {
+    val qualified = (spanning ++ output).flatMap(_.references).filter(_.qualifier.nonEmpty)
+    val aliases = atoms.map { atom =>
+      qualified.find(field => atomOf(field.exprId) == atom).fold(written(atom).tableName)(_.qualifier.last)
+    }
+    atoms.map(atom => if (aliases.count(_ == aliases(atom)) == 1) aliases(atom) else s"${aliases(atom)}#${atom + 1}")
+  }
+
+  private def name(variable: Variable): String = variable.atoms
+    .map(atom => s"${names(atom)}.${variable.values(atom).map(toPrettySQL(_)).mkString("+")}")
+    .mkString("=")
+
+  private def copied[T](items: Seq[T]): java.util.List[T] = java.util.List.copyOf(items.asJava)
+}
+
+object BlockReader {
+
+  /** @param output columns of the inputs */
+  def read(joins: Joins, output: Seq[Attribute]): Block = new BlockReader(joins, output).read()
+
+  /** What the inputs are once their filters and projections are taken off. */
+  def bases(joins: Joins): Seq[LogicalPlan] = joins.inputs.map(Input.of(_).base)
+}

@@ -1,0 +1,93 @@
+package hypercube.spark.recognise
+
+import hypercube.core.query.{Bound, Measure}
+import hypercube.spark.columns.Words
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.types.{DecimalType, DoubleType}
+
+/**
+ * What a condition implies: that `excess` is at most 0.
+ *
+ * @param divisor a column that must be positive for it to follow
+ */
+private final case class Inequality(excess: Linear, divisor: Option[Attribute]) {
+  private val (rising, falling) = excess.terms.toSeq.partition(_._2.coefficient > 0)
+  private val isSharp = excess.terms.values.forall(term => term.error < 1e-3 * term.coefficient.abs)
+  private val room = excess.error - excess.constant
+
+  /** The two columns, if this bounds the first by the second. */
+  def columns: Option[(Attribute, Attribute)] = PartialFunction.condOpt((rising, falling)) {
+    case (Seq((low, _)), Seq((high, _))) if isSharp => (low, high)
+  }
+
+  def bound(low: Measure, high: Measure): Bound = {
+    val (x, y) = (rising.head._2, falling.head._2)
+    // The low column's own error is a little slack between it and itself.
+    val itself = new Bound(low, low, 1, 0, 2 * x.error / x.coefficient)
+    itself.through(new Bound(low, high, -y.coefficient / x.coefficient, room / x.coefficient, y.error / -y.coefficient))
+  }
+
+  /** The column and the range of its words, if this bounds one exact column by a constant. */
+  def limits: Option[(Attribute, Limits)] = PartialFunction.condOpt(excess.terms.toSeq) {
+    case Seq((column, term)) if isSharp && divisor.isEmpty && Words.areExact(column.dataType) =>
+      val edge = room / term.coefficient
+      val blur = 4 * edge.abs * term.error / term.coefficient.abs
+      column -> (if (term.coefficient > 0) Limits.atMost(edge + blur) else Limits.atLeast(edge - blur))
+  }
+}
+
+private object Inequality {
+
+  /** Nothing, unless the condition is a comparison of sums. None of its columns is then null in any row that passes. */
+  def of(condition: Expression): Seq[Inequality] = condition match {
+    case LessThan(left, right) => atMost(left, right)
+    case LessThanOrEqual(left, right) => atMost(left, right)
+    case GreaterThan(left, right) => atMost(right, left)
+    case GreaterThanOrEqual(left, right) => atMost(right, left)
+    case EqualTo(left, right) => atMost(left, right) ++ atMost(right, left)
+    case _ => Nil
+  }
+
+  private def atMost(left: Expression, right: Expression): Seq[Inequality] = (unwrapped(left), unwrapped(right)) match {
+    case (Abs(inner, checked), _) if checked || !Words.areIntegers(inner.dataType) =>
+      for (value <- Linear.of(inner).toSeq; limit <- Linear.of(right).toSeq; sign <- Seq(1.0, -1.0))
+        yield Inequality(value * sign - limit, None)
+    case (ratio: Divide, _) if Linear.constant(ratio.right).isEmpty => quotient(ratio, right, 1).toSeq
+    case (_, ratio: Divide) if Linear.constant(ratio.right).isEmpty => quotient(ratio, left, -1).toSeq
+    case _ => Linear.of(left).zip(Linear.of(right)).map { case (low, high) => Inequality(low - high, None) }.toSeq
+  }
+
+  /** From `sign * x / y <= sign * limit`. */
+  private def quotient(ratio: Divide, limit: Expression, sign: Double): Option[Inequality] = for {
+    x <- Linear.of(ratio.left)
+    y <- Linear.of(ratio.right)
+    (divisor, term) <- y.terms.headOption
+    if y.terms.size == 1 && y.constant == 0 && term.coefficient > 0 && isExactCopy(ratio.right)
+    edge <- Linear.constant(limit) if edge.abs < 1e9
+  } yield {
+    val quantum = ratio.dataType match {
+      case decimal: DecimalType => math.pow(10, -decimal.scale.toDouble)
+      case _ => 1e-12
+    }
+    Inequality(x * sign - y * (sign * edge + quantum * (1 + edge.abs)), Some(divisor))
+  }
+
+  /** A positive column stays positive through these. */
+  private def isExactCopy(expression: Expression): Boolean = unwrapped(expression) match {
+    case cast: Cast => cast.dataType == DoubleType && cast.child.isInstanceOf[Attribute]
+    case other => other.isInstanceOf[Attribute]
+  }
+
+  /** Spark widens both sides of a comparison to one type, which changes no order. */
+  private def unwrapped(expression: Expression): Expression = expression match {
+    case cast: Cast if isWidening(cast) => unwrapped(cast.child)
+    case other => other
+  }
+
+  private def isWidening(cast: Cast): Boolean = (cast.child.dataType, cast.dataType) match {
+    case (from: DecimalType, to: DecimalType) => to.scale >= from.scale
+    case (from, to) if Words.areIntegers(from) =>
+      !Words.areFloating(to) && Cast.canUpCast(from, to) && Linear.of(cast).isDefined
+    case _ => false
+  }
+}

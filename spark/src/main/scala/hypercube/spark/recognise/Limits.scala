@@ -1,0 +1,33 @@
+package hypercube.spark.recognise
+
+import hypercube.spark.columns.Words
+import org.apache.spark.sql.catalyst.expressions._
+
+/** The least and the greatest word that a column may have. */
+private final case class Limits(low: Long, high: Long) {
+  def and(other: Limits): Limits = Limits(math.max(low, other.low), math.min(high, other.high))
+}
+
+private object Limits {
+  val Any: Limits = Limits(Long.MinValue, Long.MaxValue)
+
+  def atMost(value: Double): Limits = Any.copy(high = math.ceil(Math.nextUp(value)).toLong)
+
+  def atLeast(value: Double): Limits = Any.copy(low = math.floor(Math.nextDown(value)).toLong)
+
+  /** The limits that say just the same as a comparison of an exact column with a constant, or a test for null. */
+  def equalTo(condition: Expression): Option[(Attribute, Limits)] = condition match {
+    case IsNotNull(column: Attribute) => Some(column -> Any)
+    case comparison @ BinaryComparison(column: Attribute, value: Literal)
+        if Words.areExact(column.dataType) && value.value != null && value.dataType == column.dataType =>
+      val word = Words.of(value)
+      PartialFunction.condOpt(comparison) {
+        case _: EqualTo => column -> Limits(word, word)
+        case _: LessThanOrEqual => column -> Any.copy(high = word)
+        case _: GreaterThanOrEqual => column -> Any.copy(low = word)
+        case _: LessThan if word > Long.MinValue => column -> Any.copy(high = word - 1)
+        case _: GreaterThan if word < Long.MaxValue => column -> Any.copy(low = word + 1)
+      }
+    case _ => None
+  }
+}

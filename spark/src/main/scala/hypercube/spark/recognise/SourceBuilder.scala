@@ -1,0 +1,77 @@
+package hypercube.spark.recognise
+
+import scala.collection.mutable
+
+import hypercube.core.tile.Range
+import hypercube.spark.columns.{Filters, Made, Selection, Words}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+
+/** Collects what the atoms over one base need of it. All expressions are over the base's columns. */
+private final class SourceBuilder(val base: LogicalPlan) {
+  private val columns = mutable.ArrayBuffer.empty[Made]
+  private val filters = mutable.SortedMap.empty[Int, Seq[Expression]]
+  private val derived = mutable.Map.empty[Int, Seq[(Attribute, Limits)]].withDefaultValue(Nil)
+
+  /** The number of the column with this value, which the atom will be shipped with. */
+  def column(atom: Int, value: Expression): Int = {
+    if (!columns.exists(_.value.semanticEquals(value))) columns += Made(value, 0, Nil)
+    val index = columns.indexWhere(_.value.semanticEquals(value))
+    columns(index) = columns(index).copy(users = columns(index).users | 1L << atom)
+    index
+  }
+
+  def columnsOf(atom: Int): Seq[Int] = columns.indices.filter(index => (columns(index).users >>> atom & 1) != 0)
+
+  def show(column: Int, as: Seq[Expression]): Unit = columns(column) = columns(column).copy(shown = as)
+
+  def filter(atom: Int, conditions: Seq[Expression]): Unit =
+    filters(atom) = (filters.getOrElse(atom, Nil) ++ conditions).distinctBy(_.canonicalized)
+
+  /** What the atom's own filters say of a column, loosely. */
+  def limits(atom: Int, column: Int): Limits = columns(column).value match {
+    case scanned: Attribute => merged(implied(filters(atom))).getOrElse(scanned.exprId, Limits.Any)
+    case _ => Limits.Any
+  }
+
+  def derive(atom: Int, column: Int, limits: Limits): Unit = columns(column).value match {
+    case scanned: Attribute => derived(atom) :+= scanned -> limits
+    case _ =>
+  }
+
+  def result(atoms: Int): Source = {
+    val needed = AttributeSet(columns.map(_.value) ++ filters.values.flatten)
+    val scanned = base.output.filter(needed.contains).distinctBy(_.exprId)
+    val ordinal = scanned.map(_.exprId).zipWithIndex.toMap
+    def bind(expression: Expression) = expression.transformUp { case column: Attribute =>
+      BoundReference(ordinal(column.exprId), column.dataType, nullable = true)
+    }
+    def ranges(limits: Seq[(Attribute, Limits)]) =
+      merged(limits).map { case (id, Limits(low, high)) => new Range(ordinal(id), low, high) }.toSeq.sortBy(_.column)
+
+    val byAtom = filters.toMap.transform { (atom, conditions) =>
+      val residual = conditions.filter(Limits.equalTo(_).isEmpty)
+      val stated = ranges(conditions.flatMap(Limits.equalTo) ++ implied(residual))
+      Filters(stated, residual.reduceOption(And).map(bind), ranges(derived(atom)))
+    }
+    val made = columns.map(column => column.copy(value = bind(column.value))).toSeq
+    Source(base, scanned, hint, Selection(atoms, byAtom, made))
+  }
+
+  private def hint: Option[Expression] = {
+    val each = filters.toSeq.map { case (atom, conditions) =>
+      val bounds = derived(atom).flatMap { case (column, Limits(low, high)) =>
+        Words.literal(low, column.dataType).filter(_ => low > Long.MinValue).map(GreaterThanOrEqual(column, _)) ++
+          Words.literal(high, column.dataType).filter(_ => high < Long.MaxValue).map(LessThanOrEqual(column, _))
+      }
+      (conditions.filterNot(_.isInstanceOf[IsNotNull]) ++ bounds).reduceOption(And)
+    }
+    Option.when(each.forall(_.isDefined))(each.flatten.distinctBy(_.canonicalized).reduce(Or))
+  }
+
+  private def implied(conditions: Seq[Expression]): Seq[(Attribute, Limits)] =
+    conditions.flatMap(condition => Limits.equalTo(condition) ++ Inequality.of(condition).flatMap(_.limits))
+
+  private def merged(limits: Seq[(Attribute, Limits)]): Map[ExprId, Limits] =
+    limits.groupMapReduce(_._1.exprId)(_._2)(_.and(_))
+}

@@ -1,0 +1,120 @@
+package hypercube.spark.round
+
+import java.util.BitSet
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.report.SlackExhaustedException
+import hypercube.core.round.{Answer, Placement}
+import hypercube.spark.site._
+import org.apache.spark.Partition
+import org.apache.spark.sql.hypercube.Scheduler
+
+/**
+ * Answers the tasks of one round's join: what to do next, and where the map outputs are.
+ *
+ * @param errand the serialised map pass
+ * @param joined is told when the last slice is done
+ */
+private final class Dispatcher(
+    placement: Placement,
+    scheduler: Scheduler,
+    mapped: Mapped,
+    partitions: Array[Partition],
+    errand: Array[Byte],
+    joined: Runnable) {
+  private var outputs = mapped.outputs.sortBy(_.server.executor).toArray
+  private var version = 0
+  private val lost = new BitSet
+
+  /** The splits that are being mapped again, with the task that does it. */
+  private val remapping = mutable.Map.empty[Int, Long]
+  private val remaps = mutable.Map.empty[Int, Int].withDefaultValue(0)
+  private var checkedNanos = System.nanoTime
+
+  /** If tasks use up the slack by failing, their own error says more than that. */
+  @volatile private var failure: Option[Array[Byte]] = None
+
+  def answer(request: Request): Any = request match {
+    case Request.Claim(attempt, held) =>
+      placement.claim(attempt, held.map(Int.box).toSet.asJava) match {
+        case exhausted: Answer.Exhausted => refuse(exhausted.reason)
+        case answer =>
+          if (placement.isFinished) joined.run()
+          answer
+      }
+    case Request.Failed(attempt, cause) =>
+      failure = cause.orElse(failure)
+      placement.failed(attempt)
+    case Request.StoppedEarly(attempt) => placement.stoppedEarly(attempt)
+    case Request.Refetch(executor, rows, bytes) =>
+      if (placement.refetch(executor, rows, bytes)) ()
+      else refuse("Fetching damaged or broken-off blocks again would shuffle more than 1.5 times the estimate")
+    case locate: Request.Locate => this.locate(locate)
+    case Request.Remapped(again) => replace(again)
+  }
+
+  /** The executors have been told to delete their outputs. */
+  def dropped(): Unit = synchronized {
+    lose(_ => true)
+    remaps.clear()
+  }
+
+  private def refuse(reason: String): Refusal = Refusal(
+    failure.getOrElse(Wire.write(new SlackExhaustedException(reason))))
+
+  private def locate(request: Request.Locate): Located = synchronized {
+    for (output <- lose(output => request.lost.contains(output.id))) {
+      placement.note(s"A map output on executor ${output.server.executor} is unreadable: ${request.lost(output.id)}")
+    }
+    if (System.nanoTime - checkedNanos > Dispatcher.CheckNanos) {
+      checkedNanos = System.nanoTime
+      val alive = scheduler.executors
+      for ((executor, gone) <- lose(output => !alive(output.server.executor)).groupBy(_.server.executor)) {
+        placement.note(s"Executor $executor is lost, and its ${gone.map(_.splits.length).sum} splits are mapped again")
+      }
+      val ended = scheduler.ended(remapping.values)
+      remapping.filterInPlace((_, task) => !ended(task))
+    }
+    request.wanted.and(lost)
+    val remap = request.wanted.stream.toArray.find(!remapping.contains(_)).map { split =>
+      remaps(split) += 1
+      if (remaps(split) > Dispatcher.MaxRemaps) {
+        throw new SlackExhaustedException(s"The output of split $split was lost ${remaps(split)} times")
+      }
+      remapping(split) = request.task
+      Remap(split, Wire.write(partitions(split)), errand)
+    }
+    Located(version, Option.when(version != request.version)(outputs), remap)
+  }
+
+  private def replace(again: Mapped): Unit = synchronized {
+    val (split, digest) = again.digests.head
+    if (digest != mapped.digests(split)) {
+      throw new IllegalStateException(s"Split $split gave other rows when it was read again. Did an input change?")
+    }
+    if (lost.get(split)) {
+      lost.clear(split)
+      remapping -= split
+      outputs ++= again.outputs
+      version += 1
+    }
+  }
+
+  /** An output without rows cannot be lost. */
+  private def lose(isLost: Output => Boolean): Seq[Output] = {
+    val (gone, left) = outputs.partition(output => output.segments.nonEmpty && isLost(output))
+    if (gone.nonEmpty) {
+      gone.flatMap(_.splits).foreach(lost.set(_))
+      outputs = left
+      version += 1
+    }
+    gone.toSeq
+  }
+}
+
+private object Dispatcher {
+  private val CheckNanos = 50L * 1000 * 1000
+  private val MaxRemaps = 16
+}

@@ -1,0 +1,130 @@
+package hypercube.spark.round
+
+import java.util.concurrent.{LinkedBlockingQueue, TimeUnit}
+
+import scala.collection.concurrent.TrieMap
+import scala.collection.mutable
+import scala.concurrent.ExecutionContext
+import scala.jdk.CollectionConverters._
+import scala.util.Try
+
+import hypercube.core.query.Query
+import hypercube.core.survey.{KeyFilter, Passes, Probe, Sketch}
+import hypercube.core.tile.Rows
+import hypercube.spark.recognise.{Block, Source}
+import hypercube.spark.site._
+import org.apache.spark.TaskContext
+import org.apache.spark.rdd.{RDD, UnionRDD}
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.storage.StorageLevel
+
+/**
+ * A round's inputs, and the passes over them. A split is scanned by a Spark task, and then stays in that executor's
+ * memory, where later passes reach it by a message. Whatever such a message fails to do, tasks do.
+ */
+private final class Inputs(session: SparkSession, desk: Desk, round: Int, block: Block, share: Boolean) extends Passes {
+  private final class Opened(val scan: RDD[Rows], val keeping: Keeping, val homes: TrieMap[Int, String])
+
+  private val opened = block.sources.map(open)
+  private val readings = block.sources.indices.map { source =>
+    val first = opened.take(source).map(_.scan.getNumPartitions).sum
+    Reading(block.sources(source).selection, opened(source).keeping, first, opened(source).scan.getNumPartitions)
+  }
+  private var restrictions = Vector.empty[Restriction]
+  private var received = 0L
+
+  /** Every split of every source. */
+  val scan: RDD[Rows] = new UnionRDD(desk.context, opened.map(_.scan))
+
+  override def twins: java.util.List[java.lang.Long] = block.sources
+    .flatMap(_.selection.filters.groupMapReduce(_._2)(1L << _._1)(_ | _).values.toSeq.sorted)
+    .map(Long.box)
+    .asJava
+
+  override def run(probes: java.util.List[Probe]): java.util.List[Sketch] = {
+    val asked = probes.asScala.toVector
+    val sketches = run(SurveyPass(asked)).getOrElse(Map.empty)
+    asked.indices.map(index => sketches.getOrElse(index, new Sketch(block.query, asked(index)))).asJava
+  }
+
+  override def restrict(atom: Int, column: Int, filter: KeyFilter): Unit = {
+    val parcel = if (filter.bytes <= Inputs.InlineBytes) Left(filter) else Right(desk.context.broadcast(filter))
+    restrictions :+= Restriction(atom, column, parcel)
+  }
+
+  override def bytesReceived: Long = received
+
+  def errand(pass: Pass[_ <: AnyRef]): Errand = Errand(round, block.query, readings, restrictions, pass)
+
+  /** None if there is no split at all. */
+  def run[R <: AnyRef](pass: Pass[R]): Option[R] = {
+    val wanted = errand(pass)
+    val bytes = Wire.write(wanted)
+    val sources = Query.members(pass.atoms & block.query.allAtoms).map(block.query.atom(_).source).distinct
+    val missing = mutable.SortedSet.from(sources.map(readings).flatMap(r => r.firstSplit until r.firstSplit + r.splits))
+    var result: Option[R] = None
+    def accept(reply: Array[Byte]): Unit = {
+      val ran = Wire.read[Ran](reply)
+      received += reply.length
+      result = pass.mergeAll(result ++ ran.result)
+      missing --= ran.splits
+      for (split <- ran.splits if ran.kept; source = wanted.sourceOf(split)) {
+        opened(source).homes(split - readings(source).firstSplit) = ran.executor
+      }
+    }
+    val byHome = missing.toArray.groupBy { split =>
+      val source = wanted.sourceOf(split)
+      opened(source).homes.get(split - readings(source).firstSplit)
+    }
+    askHomes(byHome.collect { case (Some(home), splits) => home -> Order.Run(bytes, splits) })(accept)
+    if (missing.nonEmpty) {
+      // Replies are read on this thread, since the scheduler's has every other query to serve.
+      desk.context.runJob(scan, Inputs.inTask(bytes), missing.toSeq).foreach(accept)
+    }
+    result
+  }
+
+  /** Frees the memory of what was scanned for this round alone. A lost map output is made from a new scan. */
+  def release(): Unit = {
+    val families = opened.map(_.keeping).collect { case Keeping.ForRound(family) => family }
+    if (families.nonEmpty) desk.tellAll(Order.Evict(families))
+  }
+
+  private def askHomes(orders: Map[String, Order])(accept: Array[Byte] => Unit): Unit = {
+    val replies = new LinkedBlockingQueue[(String, Try[Array[Byte]])]
+    val awaited = mutable.Set.from(orders.keys)
+    for ((home, order) <- orders) {
+      desk.ask(home, order).onComplete(reply => replies.put(home -> reply))(ExecutionContext.parasitic)
+    }
+    while (awaited.nonEmpty) {
+      Option(replies.poll(Inputs.PollMillis, TimeUnit.MILLISECONDS)) match {
+        case Some((home, reply)) => if (awaited.remove(home)) reply.foreach(accept)
+        case None if desk.context.isStopped => throw new IllegalStateException("Spark was stopped")
+        case None => awaited.filterInPlace(desk.scheduler.executors)
+      }
+    }
+  }
+
+  private def open(source: Source): Opened = Option.when(share)(desk.residents.of(session, source)).flatten match {
+    case Some(resident) =>
+      resident.settle()
+      val columns = source.scanned.map(column => resident.columns.indexOf(column.name))
+      new Opened(resident.scan, Keeping.Shared(resident.scan.id, columns), resident.homes)
+    case None =>
+      val scan = Scans.rows(session, source.plan, source.scanned, source.hint)
+      if (Scans.isPlain(source.plan)) new Opened(scan, Keeping.ForRound(scan.id), TrieMap.empty)
+      else {
+        // What cannot be repeated is cut off from its lineage, so that losing it fails the query.
+        if (Scans.isRepeatable(source.plan)) scan.persist(StorageLevel.MEMORY_AND_DISK) else scan.localCheckpoint()
+        new Opened(scan, Keeping.BySpark, TrieMap.empty)
+      }
+  }
+}
+
+private object Inputs {
+  private val InlineBytes = 64 << 10
+  private val PollMillis = 100L
+
+  private def inTask(errand: Array[Byte]): (TaskContext, Iterator[Rows]) => Array[Byte] =
+    (task, rows) => Wire.write(Site.here.run(Wire.read[Errand](errand), task.partitionId(), rows))
+}

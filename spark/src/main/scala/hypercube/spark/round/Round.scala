@@ -1,0 +1,176 @@
+package hypercube.spark.round
+
+import java.util.concurrent.atomic.AtomicBoolean
+
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+
+import hypercube.core.plan.{Capacity, Estimates, Plan, Planner}
+import hypercube.core.report.BlockEstimate
+import hypercube.core.round.Placement
+import hypercube.core.route.Routing
+import hypercube.core.shuffle.Cargo
+import hypercube.core.survey.Survey
+import hypercube.core.tile.Range
+import hypercube.spark.recognise.Block
+import hypercube.spark.site._
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
+
+/**
+ * The way of one block: survey, plan, map, report, join.
+ *
+ * Mappers write their tiles to their own disks and count them before the estimate is given. No row has moved by then,
+ * and the estimate is exact.
+ */
+final class Round(session: SparkSession, block: Block, tuning: Tuning) {
+  private val desk = Desk.of(session.sparkContext)
+  private val id = desk.scheduler.newShuffleId()
+
+  val progress = new Progress(block.round)
+
+  private final class Ready(val plan: Plan, val pass: MapPass, val mapped: Mapped, val placement: Placement)
+
+  /** Does all that comes before the shuffle, and keeps nothing. */
+  def rehearse(): BlockEstimate = {
+    try prepare(new Inputs(session, desk, id, block, tuning.share), MapPass(_, tuning.blockRows, rehearsal = true))
+    finally desk.tellAll(Order.Drop(id))
+    progress.estimate.get
+  }
+
+  /** @param announce is called when the estimate is known, and may throw to refuse the query */
+  def run(counted: Boolean, announce: () => Unit): RDD[InternalRow] = {
+    val ended = Round.running(desk, progress)
+    try {
+      val inputs = new Inputs(session, desk, id, block, tuning.share)
+      val ready = prepare(inputs, MapPass(_, tuning.blockRows, rehearsal = false))
+      announce()
+      ready.fold[RDD[InternalRow]] {
+        ended.run()
+        desk.tellAll(Order.Drop(id))
+        desk.context.parallelize(Seq.empty[InternalRow], 1)
+      }(join(inputs, _, counted, ended))
+    } catch {
+      case failure: Throwable =>
+        ended.run()
+        desk.tellAll(Order.Drop(id))
+        throw failure
+    }
+  }
+
+  /** None if some atom has no rows. */
+  private def prepare(inputs: Inputs, mapping: Routing => MapPass): Option[Ready] = try {
+    val survey = new Survey(block.query, inputs, capacity.nominalWorkers)
+    val room = capacity
+    if (tuning.prune && tuning.means.eager) survey.pruneEagerly()
+    else if (tuning.prune) survey.prune(new Planner(survey.query, _, tuning.means, room).bytes)
+    val estimates = new Estimates(survey, statedRows(survey), room)
+    if (survey.isEmpty) {
+      progress.join(estimates.empty, None)
+      None
+    } else {
+      progress.enter("plan")
+      val plan = new Planner(survey.query, survey.profiles, tuning.means, room).plan
+      progress.enter("map")
+      val pass = mapping(plan.grid.routing)
+      val mapped = inputs.run(pass).get
+      val placement = place(plan, mapped, room)
+      progress.join(estimates.of(plan, mapped.totals, placement.cellRows), Some(placement))
+      Some(new Ready(plan, pass, mapped, placement))
+    }
+  } finally inputs.release()
+
+  private def join(inputs: Inputs, ready: Ready, counted: Boolean, ended: Runnable): RDD[InternalRow] = {
+    val errand = Wire.write(inputs.errand(ready.pass))
+    val dispatcher =
+      new Dispatcher(ready.placement, desk.scheduler, ready.mapped, inputs.scan.partitions, errand, ended)
+    desk.open(id, dispatcher, ended)
+    val joining = Joining(
+      id,
+      ready.plan.query,
+      ready.plan.order,
+      Cargo.byAtom(block.query, ready.pass.routing),
+      block.tuples,
+      counted,
+      inputs.scan.getNumPartitions,
+      ready.mapped.totals.bytes.values.sum,
+      tuning.cellBytes.getOrElse(Long.MaxValue),
+      tuning.blockRows
+    )
+    new JoinRdd(inputs.scan, joining, ready.placement.seats, dispatcher)
+  }
+
+  private def capacity: Capacity = {
+    val machines = math.max(1, desk.scheduler.executors.size)
+    val cores = math.max(1, desk.scheduler.slots / machines)
+    // For given workers, the plan does not depend on what else happens to be running.
+    val queries =
+      if (tuning.workers.isDefined) 1 else math.max(desk.running.get, if (tuning.share) Round.NightQueries else 1)
+    val memory = Site.cellBytes(desk.sites.values.minOption.getOrElse(1L << 30)) / Seq(cores, queries, 4).min
+    new Capacity(tuning.workers.toJavaPrimitive, machines, cores, tuning.cellBytes.getOrElse(memory), queries)
+  }
+
+  /** Little work gets few tasks and slices, since each has a price; much work gets enough to end evenly. */
+  private def place(plan: Plan, mapped: Mapped, room: Capacity): Placement = {
+    val cells = plan.grid.cells.size
+    val slots = room.machines * room.cores
+    val worthwhile = math.min(1e6, plan.workNanos / Round.TaskNanos / (if (room.queries > 1) 8 else 1)).toInt
+    val seats = math.min(slots, math.max(worthwhile, math.min(cells, math.min(3, room.machines))))
+    val slices = tuning.slices.getOrElse(math.min(worthwhile, Round.SlicesPerSeat * math.max(seats, cells)) / cells)
+    val lingers = room.machines > 1 && worthwhile > 4 * slots
+    new Placement(
+      plan,
+      mapped.totals,
+      math.max(1, slices),
+      math.max(seats, tuning.slices.fold(1)(math.min(slots, _))),
+      new Round.Cluster(desk, lingers))
+  }
+
+  /** A scan may skip rows by filters that were only derived, so an unfiltered table's own count is taken if it has one. */
+  private def statedRows(survey: Survey): Array[Double] = Array.tabulate(block.query.size) { atom =>
+    val source = block.sources(block.query.atom(atom).source)
+    val filters = source.selection.filters(atom)
+    val unfiltered = filters.residual.isEmpty && filters.stated.forall(range => range == Range.notNull(range.column))
+    source.plan match {
+      case table: DataSourceV2Relation if unfiltered && table.table.properties.containsKey(Round.RowsProperty) =>
+        table.table.properties.get(Round.RowsProperty).toDouble
+      case _ => survey.unpruned.get(atom).statedRows
+    }
+  }
+}
+
+private object Round {
+  private val RowsProperty = "hypercube.rows"
+
+  /** A night's queries come in a crowd, also the first of them. */
+  private val NightQueries = 8
+  private val TaskNanos = 15e6
+  private val SlicesPerSeat = 6
+
+  /** Counts the round as running, until the result is first called. */
+  private def running(desk: Desk, progress: Progress): Runnable = {
+    val ended = new AtomicBoolean
+    desk.running.incrementAndGet()
+    () =>
+      if (!ended.getAndSet(true)) {
+        desk.running.decrementAndGet()
+        progress.enter("done")
+      }
+  }
+
+  private final class Cluster(desk: Desk, lingers: Boolean) extends Placement.Cluster {
+    override def millis: Long = System.nanoTime / 1000000 + Cluster.Epoch
+    override def executors: java.util.Set[String] = desk.scheduler.executors.asJava
+    override def hasSlotsToSpare: Boolean = lingers && desk.running.get == 1
+    override def ended(tasks: java.util.Collection[java.lang.Long]): java.util.Set[java.lang.Long] =
+      desk.scheduler.ended(tasks.asScala.map(Long.unbox)).map(Long.box).asJava
+  }
+
+  private object Cluster {
+
+    /** Times are told by the calendar and kept by a clock that nobody sets. */
+    private val Epoch = System.currentTimeMillis - System.nanoTime / 1000000
+  }
+}

@@ -1,0 +1,68 @@
+package hypercube.spark.round
+
+import hypercube.core.tile.Rows
+import hypercube.spark.columns.Packer
+import org.apache.spark.NarrowDependency
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, SubqueryExpression}
+import org.apache.spark.sql.catalyst.expressions.aggregate._
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.hypercube.Plans
+import org.apache.spark.sql.types.{DoubleType, FloatType}
+import org.apache.spark.sql.vectorized.ColumnarBatch
+
+/** Has Spark compute an input, and tells which inputs can simply be computed again. */
+private[spark] object Scans {
+
+  /** Gives at least the rows that pass the hint. A columnar scan goes straight into columns, with no row between. */
+  def rows(session: SparkSession, base: LogicalPlan, columns: Seq[Attribute], hint: Option[Expression]): RDD[Rows] = {
+    val plan = Plans.resume(session, Project(columns, hint.foldRight(base)(Filter))).executedPlan
+    val types = columns.map(_.dataType)
+    val scan = Some(plan).filter(_ => base.children.isEmpty).flatMap(columnarScan)
+    scan.map(found => (found, columns.map(column => found.output.indexWhere(_.exprId == column.exprId)))) match {
+      case Some((found, ordinals)) if !ordinals.contains(-1) =>
+        found.executeColumnar().mapPartitions { batches =>
+          Packer.ofBatches(batches.map(all => new ColumnarBatch(ordinals.map(all.column).toArray, all.numRows)), types)
+        }
+      case _ => plan.execute().mapPartitions(Packer.ofRows(_, types))
+    }
+  }
+
+  /** Whether computing it moves no row, and gives the same rows in the same order every time. */
+  def isPlain(plan: LogicalPlan): Boolean = isRepeatable(plan) && !plan.exists {
+    case node if node.expressions.exists(SubqueryExpression.hasSubquery) => true
+    case _: Project | _: Filter | _: Union | _: Generate | _: Expand => false
+    case rdd: LogicalRDD => shuffles(rdd.rdd)
+    case cached: InMemoryRelation => !isPlain(cached.cacheBuilder.logicalPlan)
+    case node => node.children.nonEmpty
+  }
+
+  /** Whether computing a partition again gives the same rows, in some order. */
+  def isRepeatable(plan: LogicalPlan): Boolean = !plan.exists {
+    case node if !node.expressions.forall(_.deterministic) => true
+    case aggregate: Aggregate => aggregate.aggregateExpressions.exists(_.exists(dependsOnOrder))
+    case _: Project | _: Filter | _: Union | _: Generate | _: Expand | _: Join | _: Sort => false
+    case _: RepartitionByExpression | _: SubqueryAlias | _: View => false
+    case node => node.children.nonEmpty
+  }
+
+  private def dependsOnOrder(expression: Expression): Boolean = expression match {
+    case _: Count | _: Min | _: Max => false
+    case total @ (_: Sum | _: Average) => Seq(DoubleType, FloatType).contains(total.children.head.dataType)
+    case other => other.isInstanceOf[AggregateFunction]
+  }
+
+  private def shuffles(rdd: RDD[_]): Boolean = rdd.dependencies.exists {
+    case narrow: NarrowDependency[_] => shuffles(narrow.rdd)
+    case _ => true
+  }
+
+  private def columnarScan(plan: SparkPlan): Option[SparkPlan] = plan match {
+    case _: WholeStageCodegenExec | _: InputAdapter | _: ProjectExec | _: FilterExec | _: ColumnarToRowExec =>
+      columnarScan(plan.children.head)
+    case leaf => Some(leaf).filter(_.children.isEmpty).filter(_.supportsColumnar)
+  }
+}

@@ -1,0 +1,169 @@
+package hypercube.spark.site
+
+import java.util.BitSet
+import java.util.concurrent.{LinkedBlockingQueue, ThreadLocalRandom, TimeUnit}
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.{Failure, Success, Try}
+
+import hypercube.core.shuffle.Holding
+import hypercube.core.tile.{Block, CorruptBlockException}
+import org.apache.spark.TaskContext
+import org.apache.spark.sql.hypercube.Scheduler
+
+/**
+ * Brings a lot's tiles from every mapper. All the tasks that need the lot share the work.
+ *
+ * What has arrived is kept whatever fails later. The splits of a lost output are mapped again by the tasks that are
+ * waiting for them, so a dead machine costs no survivor a second fetch, and Spark no second attempt at the stage.
+ */
+private final class Delivery(val holding: Holding, site: Site, round: RoundSite, splits: Int, shareOfBytes: Double) {
+  private val arrived = new BitSet
+  private val underWay = new BitSet
+  private var verified = false
+  @volatile private var spoiled = false
+
+  /** Each executor begins with another mapper. */
+  private val rotation = ThreadLocalRandom.current.nextInt(1 << 20)
+
+  def isSpoiled: Boolean = spoiled
+
+  def await(task: TaskContext, remap: Remap => Unit): Unit = while (!isComplete(task)) {
+    Scheduler.stopIfKilled(task)
+    val batch = takeBatch()
+    if (batch.nonEmpty) {
+      try new Fetch(task, batch).run()
+      finally
+        synchronized {
+          batch.flatMap(_.splits).foreach(underWay.clear(_))
+          notifyAll()
+        }
+    } else if (missing.isEmpty) {
+      synchronized(if (!underWay.isEmpty) wait(Delivery.PollMillis))
+    } else {
+      val known = round.outputs
+      round.locate(task.taskAttemptId(), Map.empty, missing) match {
+        case Some(order) => remap(order)
+        case None => if (round.outputs eq known) Thread.sleep(Delivery.PollMillis)
+      }
+    }
+  }
+
+  private def isComplete(task: TaskContext): Boolean = synchronized {
+    if (!verified && arrived.cardinality == splits) {
+      try holding.verify()
+      catch {
+        case mismatch: CorruptBlockException =>
+          spoiled = true
+          round.locate(task.taskAttemptId(), round.outputs.map(_.id -> mismatch.getMessage).toMap, new BitSet)
+          throw mismatch
+      }
+      verified = true
+    }
+    verified
+  }
+
+  private def missing: BitSet = synchronized {
+    val missing = new BitSet
+    missing.set(0, splits)
+    missing.andNot(arrived)
+    missing.andNot(underWay)
+    missing
+  }
+
+  /** Outputs only ever break up into smaller ones, so one split of each tells whether it is needed. */
+  private def takeBatch(): Seq[Output] = synchronized {
+    val outputs = round.outputs
+    var bytes = 0.0
+    val batch = outputs.indices.iterator
+      .map(index => outputs((index + rotation) % outputs.length))
+      .filter(output => !arrived.get(output.splits(0)) && !underWay.get(output.splits(0)))
+      .takeWhile { output =>
+        val room = bytes < Delivery.BatchBytes
+        // Local files are read by the caller, so threads had better take them one by one.
+        bytes += output.bytes * shareOfBytes * (if (output.server == round.server) 16 else 1)
+        room
+      }
+      .take(Delivery.BatchOutputs)
+      .toSeq
+    batch.flatMap(_.splits).foreach(underWay.set(_))
+    batch
+  }
+
+  private final class Fetch(task: TaskContext, batch: Seq[Output]) {
+    private final class Pending(val output: Output) {
+      val blocks = new java.util.ArrayList[Block]
+      var pieces: Int = output.segments.length * holding.manifest.runs.size
+      var bytes = 0L
+    }
+
+    private val pending = mutable.Map.from(batch.map(output => output.id -> new Pending(output)))
+    private val pieces = new LinkedBlockingQueue[(Output, Try[Array[Byte]])]
+
+    def run(): Unit = {
+      pending.values.filter(_.pieces == 0).toSeq.foreach(commit)
+      val (local, remote) = batch.filter(_.segments.nonEmpty).partition(_.server == round.server)
+      remote
+        .groupBy(_.server)
+        .values
+        .foreach(outputs => site.waitingThreads.execute(() => request(outputs)(pieces.put)))
+      if (local.nonEmpty) request(local)((receive _).tupled)
+      while (pending.nonEmpty) {
+        Scheduler.stopIfKilled(task)
+        Option(pieces.poll(Delivery.SilenceMillis, TimeUnit.MILLISECONDS)).fold(giveUpOnLost())((receive _).tupled)
+      }
+    }
+
+    private def request(outputs: Seq[Output])(deliver: ((Output, Try[Array[Byte]])) => Unit): Unit = {
+      val owner = outputs.flatMap(output => output.segments.map(_ -> output)).toMap
+      for (run <- holding.manifest.runs.asScala) {
+        site.files.read(outputs.head.server, round.id, owner.keys.toSeq, run.from, run.to) { (segment, bytes) =>
+          deliver((owner(segment), bytes))
+        }
+      }
+    }
+
+    private def receive(output: Output, piece: Try[Array[Byte]]): Unit = pending.get(output.id).foreach { open =>
+      piece match {
+        case Failure(cause) => discard(open, Some(cause))
+        case Success(bytes) =>
+          open.bytes += bytes.length
+          try {
+            open.blocks.addAll(holding.receive(bytes))
+            open.pieces -= 1
+            if (open.pieces == 0) commit(open)
+          } catch { case damage: CorruptBlockException => discard(open, Some(damage)) }
+      }
+    }
+
+    private def commit(open: Pending): Unit = Delivery.this.synchronized {
+      pending -= open.output.id
+      holding.add(open.blocks)
+      open.output.splits.foreach(arrived.set(_))
+    }
+
+    /** A frozen mapper sends no error, so the driver is asked whether it is still worth waiting for. */
+    private def giveUpOnLost(): Unit = {
+      round.locate(task.taskAttemptId(), Map.empty, new BitSet)
+      val current = round.outputs.map(_.id).toSet
+      pending.values.filterNot(open => current(open.output.id)).toSeq.foreach(discard(_, None))
+    }
+
+    private def discard(open: Pending, cause: Option[Throwable]): Unit = {
+      pending -= open.output.id
+      cause.foreach(why => round.locate(task.taskAttemptId(), Map(open.output.id -> why.toString), new BitSet))
+      if (open.bytes > 0) {
+        val rows = math.ceil(open.bytes.toDouble * holding.manifest.rows / holding.manifest.bytes).toLong
+        site.ask[Any](round.id, Request.Refetch(round.server.executor, rows, open.bytes))
+      }
+    }
+  }
+}
+
+private object Delivery {
+  private val BatchBytes = 32 << 20
+  private val BatchOutputs = 128
+  private val PollMillis = 50L
+  private val SilenceMillis = 400L
+}

@@ -1,0 +1,37 @@
+package hypercube.spark.site
+
+import hypercube.core.query.Query
+import hypercube.core.survey.KeyFilter
+import hypercube.spark.columns.Selection
+import org.apache.spark.broadcast.Broadcast
+
+/** Where a source's rows wait between passes. */
+sealed trait Keeping extends Serializable
+
+object Keeping {
+
+  /** Selected, in the executors' memory, for this round. */
+  final case class ForRound(family: Int) extends Keeping
+
+  /** As scanned, in the executors' memory, for any query. `columns` are those of them that this one reads. */
+  final case class Shared(family: Int, columns: Seq[Int]) extends Keeping
+
+  /** As scanned, in Spark's own cache, because computing them again would be costly or give other rows. */
+  case object BySpark extends Keeping
+}
+
+/** One source of a round. Splits are numbered through all the sources, and this one has `splits` from `firstSplit` on. */
+final case class Reading(selection: Selection, keeping: Keeping, firstSplit: Int, splits: Int)
+
+/** A key filter on an atom. A large one travels as a broadcast, which only a pass that needs it reads. */
+final case class Restriction(atom: Int, column: Int, filter: Either[KeyFilter, Broadcast[KeyFilter]])
+
+/** One pass over a round's inputs, with all that an executor needs for it. */
+final case class Errand(
+    round: Int,
+    query: Query,
+    readings: Seq[Reading],
+    restrictions: Seq[Restriction],
+    pass: Pass[_ <: AnyRef]) {
+  def sourceOf(split: Int): Int = readings.indexWhere(reading => split < reading.firstSplit + reading.splits)
+}

@@ -1,0 +1,90 @@
+package hypercube.spark.site
+
+import java.lang.ref.SoftReference
+import java.util.{BitSet, Collections, WeakHashMap}
+import java.util.concurrent.CancellationException
+
+import scala.collection.concurrent.TrieMap
+import scala.collection.mutable
+
+import hypercube.core.round.{Answer, Attempt}
+import hypercube.core.shuffle.Manifest
+import org.apache.spark.sql.hypercube.Server
+
+/** What one executor has of one round: its map outputs, the lots that it holds, and where the other outputs are. */
+final class RoundSite private[site] (val id: Int, site: Site) {
+  private final class Held(val delivery: Delivery) {
+    var users = 0
+    var keep = false
+  }
+
+  private val memos = TrieMap.empty[Int, java.util.Map[AnyRef, SoftReference[Narrowed]]]
+  private val segments = TrieMap.empty[Long, Unit]
+  private val lots = mutable.Map.empty[Int, Held]
+  @volatile private var located = Located(-1, Some(Array.empty), None)
+  @volatile private var dropped = false
+
+  private[site] def server: Server = site.files.here
+
+  private[site] def narrowed(source: Int): java.util.Map[AnyRef, SoftReference[Narrowed]] =
+    memos.getOrElseUpdate(source, Collections.synchronizedMap(new WeakHashMap))
+
+  private[site] def stopIfDropped(): Unit = if (dropped) throw new CancellationException("The query has ended")
+
+  private[site] def writeSegment(tileBytes: Array[Long], blocks: Iterable[Array[Byte]]): Long = {
+    val segment = site.serials.incrementAndGet()
+    site.files.write(id, segment, tileBytes, blocks)
+    segments(segment) = ()
+    if (dropped) drop()
+    segment
+  }
+
+  private[site] def outputs: Array[Output] = located.outputs.get
+
+  /** Brings the outputs up to date, and perhaps takes on one of the wanted splits. */
+  private[site] def locate(task: Long, lost: Map[String, String], wanted: BitSet): Option[Remap] = {
+    val answer = site.ask[Located](id, Request.Locate(task, located.version, lost, wanted))
+    memos.synchronized(if (answer.version > located.version) located = answer.copy(remap = None))
+    answer.remap
+  }
+
+  /**
+   * Asks for the next slice, leaves the lot of the last, and enters that of the next. All in one step, so that the
+   * driver's idea of what is held here, and so the ledger, is never out of date.
+   */
+  private[site] def claim(attempt: Attempt, last: Option[Int], open: Manifest => Delivery): (Answer, Option[Delivery]) =
+    synchronized {
+      val answer = site.ask[Answer](id, Request.Claim(attempt, lots.keys.toArray))
+      val next = PartialFunction.condOpt(answer) { case work: Answer.Work =>
+        val held = lots.getOrElseUpdate(work.lot, new Held(open(work.manifest)))
+        held.users += 1
+        held.keep = work.keep
+        held.delivery
+      }
+      last.foreach(leave)
+      (answer, next)
+    }
+
+  /** The lot stays, so that the failed attempt's slices can be redone without fetching it again. */
+  private[site] def abandon(lot: Int): Unit = synchronized {
+    lots(lot).keep = true
+    leave(lot)
+  }
+
+  private[site] def leave(lot: Int): Unit = synchronized {
+    lots(lot).users -= 1
+    tidy(lot)
+  }
+
+  private[site] def drop(): Unit = {
+    dropped = true
+    segments.keys.foreach(segment => segments.remove(segment).foreach(_ => site.files.remove(id, segment)))
+    synchronized(lots.keys.toSeq.foreach(tidy))
+  }
+
+  private def tidy(lot: Int): Unit = {
+    val held = lots(lot)
+    if (held.users == 0 && held.keep && !dropped && !held.delivery.isSpoiled) held.delivery.holding.rest()
+    else if (held.users == 0) lots.remove(lot).foreach(_.delivery.holding.close())
+  }
+}

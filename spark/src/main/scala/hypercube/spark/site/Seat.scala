@@ -1,0 +1,141 @@
+package hypercube.spark.site
+
+import java.util.function.BooleanSupplier
+
+import scala.annotation.tailrec
+import scala.util.Try
+
+import hypercube.core.join.{Cursor, Join, JoinOrder}
+import hypercube.core.query.Query
+import hypercube.core.round.{Answer, Attempt}
+import hypercube.core.shuffle.{Cargo, Holding, Manifest, SliceRun}
+import hypercube.core.tile.Rows
+import hypercube.spark.columns.{Generated, TupleRow}
+import hypercube.spark.recognise.Tuples
+import org.apache.spark.{Partition, TaskContext}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Literal, UnsafeRow}
+import org.apache.spark.sql.hypercube.Scheduler
+
+/**
+ * What every task of a round's join needs.
+ *
+ * @param counted whether a tuple comes out once with its count in a last column, and not that many times
+ * @param mappedBytes of all the tiles
+ * @param cellBytes the most memory that one cell may hold
+ */
+final case class Joining(
+    round: Int,
+    query: Query,
+    order: JoinOrder,
+    cargo: java.util.List[Cargo],
+    tuples: Tuples,
+    counted: Boolean,
+    splits: Int,
+    mappedBytes: Long,
+    cellBytes: Long,
+    batchRows: Int)
+
+/** One task of the join: the tuples of whichever slices the placement gives it, one after another. */
+final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContext)
+    extends Iterator[InternalRow]
+    with Join.Host {
+  private val site = Site.here
+  private val round = site.round(joining.round)
+  private val attempt =
+    new Attempt(index, task.taskAttemptId(), round.server.executor, task.stageId(), site.serials.incrementAndGet())
+
+  private lazy val join = new Join(joining.query, joining.order, this, joining.batchRows)
+  private lazy val tuple = new TupleRow(joining.tuples.fields, join.cursors)
+  private lazy val project = Generated.projection(joining.tuples.output ++ Option.when(joining.counted)(Literal(0L)))
+
+  private var lot: Option[Int] = None
+  private var slice: SliceRun = _
+  private var row: UnsafeRow = _
+  private var repeats = 0L
+  private var done = false
+  private var failure: Option[Throwable] = None
+
+  task.addTaskFailureListener((_, cause) => failure = Some(cause))
+  task.addTaskCompletionListener[Unit](_ => finish())
+
+  override def hasNext: Boolean = {
+    while (repeats == 0 && !done) if (slice != null && slice.next()) emit() else nextSlice()
+    repeats > 0
+  }
+
+  override def next(): InternalRow = {
+    if (!hasNext) throw new NoSuchElementException
+    repeats -= 1
+    row
+  }
+
+  override def condition(condition: Int, cursors: Array[Cursor]): BooleanSupplier = {
+    val tested = new TupleRow(joining.tuples.fields, cursors)
+    lazy val predicate = Generated.predicate(joining.tuples.conditions(condition))
+    () => predicate.eval(tested)
+  }
+
+  override def pulse(): Unit = Scheduler.stopIfKilled(task)
+
+  private def emit(): Unit = {
+    row = project(tuple)
+    if (joining.counted) row.setLong(row.numFields - 1, join.count)
+    repeats = if (joining.counted) 1 else join.count
+  }
+
+  @tailrec private def nextSlice(): Unit = {
+    closeSlice()
+    pulse()
+    val (answer, delivery) = round.claim(attempt, lot, open)
+    lot = PartialFunction.condOpt(answer) { case work: Answer.Work => work.lot }
+    answer match {
+      case work: Answer.Work =>
+        delivery.get.await(task, remap)
+        slice = new SliceRun(delivery.get.holding, work.slice, join)
+      case pause: Answer.Wait =>
+        Thread.sleep(pause.millis)
+        nextSlice()
+      case _: Answer.Done => done = true
+      case _: Answer.Decline =>
+        Thread.sleep(Seat.DeclineMillis)
+        Scheduler.decline(task)
+      case other => throw new IllegalStateException(s"$attempt may not go on: $other")
+    }
+  }
+
+  private def open(manifest: Manifest): Delivery = {
+    val holding =
+      new Holding(manifest, joining.cargo, site.memory.capped(joining.cellBytes), () => site.storage.scratchFile())
+    new Delivery(holding, site, round, joining.splits, manifest.bytes.toDouble / joining.mappedBytes)
+  }
+
+  private def remap(order: Remap): Unit = {
+    val ran =
+      site.run(Wire.read[Errand](order.errand), order.split, scan.iterator(Wire.read[Partition](order.partition), task))
+    site.ask[Any](round.id, Request.Remapped(ran.result.get.asInstanceOf[Mapped]))
+  }
+
+  private def closeSlice(): Unit = if (slice != null) {
+    slice.close()
+    slice = null
+  }
+
+  private def finish(): Unit = if (!done) {
+    closeSlice()
+    if (task.isFailed() || task.isInterrupted()) {
+      val worked = lot.isDefined
+      lot.foreach(round.abandon)
+      // If this does not get through, the driver finds out from the scheduler.
+      Try(site.ask[Any](round.id, Request.Failed(attempt, failure.filter(_ => worked).map(Wire.write))))
+    } else {
+      lot.foreach(round.leave)
+      site.ask[Any](round.id, Request.StoppedEarly(attempt))
+    }
+  }
+}
+
+private object Seat {
+  private val DeclineMillis = 10L
+}

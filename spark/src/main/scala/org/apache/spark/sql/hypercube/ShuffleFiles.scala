@@ -1,0 +1,58 @@
+package org.apache.spark.sql.hypercube
+
+import java.io.{BufferedOutputStream, DataInputStream, FileOutputStream}
+
+import scala.util.{Failure, Try, Using}
+
+import org.apache.spark.SparkEnv
+import org.apache.spark.network.buffer.ManagedBuffer
+import org.apache.spark.network.shuffle.BlockFetchingListener
+import org.apache.spark.shuffle.IndexShuffleBlockResolver
+import org.apache.spark.storage.ShuffleBlockBatchId
+
+/** An executor that serves shuffle files. */
+final case class Server(executor: String, host: String, port: Int)
+
+/** Writes Spark's indexed shuffle files, with a tile for a partition, and reads ranges of them through its transport. */
+final class ShuffleFiles(env: SparkEnv) {
+  private val resolver = env.shuffleManager.shuffleBlockResolver.asInstanceOf[IndexShuffleBlockResolver]
+
+  val here: Server = {
+    val id = env.blockManager.blockManagerId
+    Server(id.executorId, id.host, id.port)
+  }
+
+  def write(shuffle: Int, segment: Long, tileBytes: Array[Long], blocks: Iterable[Array[Byte]]): Unit = {
+    val file = resolver.createTempFile(resolver.getDataFile(shuffle, segment))
+    try {
+      Using.resource(new BufferedOutputStream(new FileOutputStream(file), 1 << 16))(out => blocks.foreach(out.write))
+      resolver.writeMetadataFileAndCommit(shuffle, segment, tileBytes, Array.emptyLongArray, file)
+    } finally file.delete()
+  }
+
+  def remove(shuffle: Int, segment: Long): Unit = resolver.removeDataByMap(shuffle, segment)
+
+  /** Reports once on each segment, from any thread. It may block while it connects. */
+  def read(server: Server, shuffle: Int, segments: Seq[Long], fromTile: Int, toTile: Int)(
+      arrived: (Long, Try[Array[Byte]]) => Unit): Unit = {
+    val ids = segments.map(ShuffleBlockBatchId(shuffle, _, fromTile, toTile))
+    if (server == here) {
+      ids.foreach(id => arrived(id.mapId, Try(bytesOf(resolver.getBlockData(id, None)))))
+    } else {
+      val segmentOf = ids.map(id => id.name -> id.mapId).toMap
+      val listener = new BlockFetchingListener {
+        override def onBlockFetchSuccess(id: String, data: ManagedBuffer): Unit =
+          arrived(segmentOf(id), Try(bytesOf(data)))
+        override def onBlockFetchFailure(id: String, cause: Throwable): Unit = arrived(segmentOf(id), Failure(cause))
+      }
+      env.blockManager.blockTransferService
+        .fetchBlocks(server.host, server.port, server.executor, ids.map(_.name).toArray, listener, null)
+    }
+  }
+
+  private def bytesOf(data: ManagedBuffer): Array[Byte] = {
+    val bytes = new Array[Byte](Math.toIntExact(data.size))
+    if (bytes.nonEmpty) Using.resource(new DataInputStream(data.createInputStream()))(_.readFully(bytes))
+    bytes
+  }
+}
