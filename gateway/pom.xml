@@ -32,32 +32,10 @@
         </exclusion>
       </exclusions>
     </dependency>
-    <!-- Closing a Connect session touches classes of these three, and nothing that they depend on. None has a 4.1.3. -->
+    <!-- Closing a Connect session touches its classes, and nothing that it depends on. It has no 4.1.3. -->
     <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-pipelines_2.13</artifactId>
-      <version>4.1.4</version>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.spark</groupId>
-      <artifactId>spark-mllib_2.13</artifactId>
-      <version>4.1.4</version>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.spark</groupId>
-      <artifactId>spark-mllib-local_2.13</artifactId>
       <version>4.1.4</version>
       <exclusions>
         <exclusion>

@@ -12,7 +12,6 @@ import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.internal.StaticSQLConf;
 
 /** Two ways to a session that speaks the SQL of docs/sql.md: in this process, or at a gateway. */
 public final class Sessions {
@@ -27,12 +26,10 @@ public final class Sessions {
                 .setIfMissing("spark.driver.host", "127.0.0.1")
                 .setIfMissing("spark.driver.bindAddress", "127.0.0.1")
                 .setIfMissing("spark.ui.enabled", "false");
-        // Not by the builder, which would spend a second on the functions of Spark's machine learning.
-        conf.set(StaticSQLConf.LOAD_SESSION_EXTENSIONS_FROM_CLASSPATH().key(), "false");
-        SparkContext spark = SparkContext.getOrCreate(DriverSettings.addTo(conf));
-        var session = new org.apache.spark.sql.classic.SparkSession(spark);
-        SparkSession.setDefaultSession(session);
-        SparkSession.setActiveSession(session);
+        var session = org.apache.spark.sql.classic.SparkSession.builder()
+                .config(DriverSettings.addTo(conf))
+                .create();
+        SparkContext spark = session.sparkContext();
         Desk.open(spark, new Workers.Local(spark.defaultParallelism()), Optional.empty());
         return session;
     }
