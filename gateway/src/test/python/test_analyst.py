@@ -1,0 +1,160 @@
+"""What an analyst can do with the stock client."""
+
+import json
+import ssl
+import time
+import urllib.error
+import urllib.request
+from base64 import b64encode
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import ACCOUNTS, ADMIN_TOKEN
+from pyspark.sql import Window
+from pyspark.sql import functions as F
+
+TRIANGLES = """SELECT count(*) AS rings FROM edges a
+JOIN edges b ON b.src = a.dst JOIN edges c ON c.src = b.dst AND c.dst = a.src"""
+ENDLESS = "SELECT sum(hash(id)) FROM range(0, 1000000000000, 1, 1)"
+
+
+def await_running(session, query_id):
+    while session.sql("CALL status(:id, 100)", {"id": query_id}).first().state in ("unknown", "queued"):
+        pass
+
+
+def test_the_estimate_comes_before_and_the_report_after(gateway, ann):
+    ann.sql("SET spark.hypercube.version = 1")
+    estimate = json.loads(ann.sql("CALL explain(:sql)", {"sql": TRIANGLES}).first().estimate)
+    assert ann.sql(TRIANGLES).collect()[0].rings == 3 * ACCOUNTS
+    report = json.loads(ann.sql("CALL report()").first().report)
+    assert (report["status"], report["version"]) == ("complete", 1)
+    assert report["estimated_rows"] == estimate["estimated_rows"] > 0
+    started, ended = [line for line in gateway.audit() if line.get("id") == report["id"]]
+    assert (started["user"], started["version"], started["text"]) == ("ann", 1, TRIANGLES)
+    assert ended["status"] == "complete"
+    assert 'hypercube_queries_total{action="query",outcome="COMPLETE"}' in gateway.page("metrics")
+
+
+def test_rows_wait_until_their_estimate_is_announced(ann):
+    with ThreadPoolExecutor() as threads:
+        run = threads.submit(ann.sql, "CALL show(:sql, id => 'told', announce => true)", {"sql": TRIANGLES})
+        while (status := ann.sql("CALL status('told', 1000)").first()).estimate is None:
+            assert status.state != "complete"
+        assert json.loads(status.estimate)["estimated_rows"] > 0
+        assert run.result().first().rings == 3 * ACCOUNTS
+
+
+def test_dataframes_views_and_functions(ann):
+    edges = ann.table("edges")
+    watched = ann.createDataFrame([(1,), (2,)], "account bigint")
+    ranked = edges.join(watched, edges.src == watched.account).withColumn(
+        "rank", F.row_number().over(Window.partitionBy("src").orderBy("dst"))
+    )
+    assert len(ranked.where("rank = 1").toPandas()) == 2
+    ranked.createOrReplaceTempView("ranked")
+    ann.sql("CREATE TEMPORARY FUNCTION twice(x BIGINT) RETURNS BIGINT RETURN 2 * x")
+    ann.sql("CREATE TEMPORARY VIEW doubled AS SELECT twice(src) AS n FROM ranked")
+    assert ann.sql("SELECT max(n) FROM doubled WHERE n > :least", {"least": 0}).first()[0] == 4
+    ann.sql("DROP VIEW doubled")
+    ranked.show()
+    ranked.explain()
+    assert ann.catalog.tableExists("edges")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SHOW TABLES",
+        "SHOW PROCEDURES",
+        "DESCRIBE edges",
+        "DESCRIBE FUNCTION abs",
+        "SET spark.hypercube.workers",
+        "RESET spark.hypercube.workers",
+        "CALL versions()",
+        "EXPLAIN " + TRIANGLES,
+        "EXPLAIN ANALYZE " + TRIANGLES,
+        "WITH e(a, b) AS (FROM edges) SELECT DISTINCT a FROM e GROUP BY a HAVING count(*) > 1 ORDER BY 1 LIMIT 2",
+        "SELECT * FROM edges WHERE src IN (SELECT * FROM VALUES (1), (2)) UNION ALL SELECT 1, 2 EXCEPT SELECT 3, 4",
+        "SELECT * FROM edges LATERAL VIEW explode(array(src, dst)) t AS account",
+        "SELECT * FROM rings(TABLE(edges), 'src', 'dst', 3, 3)",
+    ],
+)
+def test_ordinary_sql(ann, sql):
+    ann.sql(sql).collect()
+
+
+def test_own_results_can_be_written_and_read(ann):
+    home = ann.sql("CALL whoami()").first().results
+    ann.sql("CALL run(:sql, out => 'night/rings')", {"sql": TRIANGLES})
+    assert ann.read.parquet(f"{home}/night/rings").first().rings == 3 * ACCOUNTS
+    ann.table("edges").write.parquet(f"{home}/copy")
+    assert ann.read.parquet(f"{home}/copy").count() == 2 * ACCOUNTS
+    ann.sql("CALL save('night/note', 'done')")
+    assert ann.sql("CALL recall('night/note')").first().text == "done"
+
+
+def test_a_query_over_the_limit_is_refused_before_its_rows_move(gateway, admin, add_user):
+    thrifty = gateway.connect(add_user("thrifty", ", estimated_rows => 10"))
+    for run in (lambda: thrifty.sql(TRIANGLES).collect(), lambda: thrifty.sql("CALL run(:q)", {"q": TRIANGLES})):
+        with pytest.raises(Exception, match="the limit of thrifty is 10"):
+            run()
+        assert json.loads(thrifty.sql("CALL report()").first().report)["shuffled_rows"] == 0
+    admin.sql("CALL limit_user('thrifty', estimated_rows => 1000000)")
+    assert thrifty.sql(TRIANGLES).first().rings == 3 * ACCOUNTS
+
+
+def test_nobody_else_sees_or_stops_a_query_but_an_operator(gateway, admin, ann, add_user):
+    posing = gateway.connect(add_user("eve"), f";user_id=ann;session_id={ann.session_id}")
+    with ThreadPoolExecutor() as threads:
+        run = threads.submit(ann.sql, "CALL run(:sql, id => 'hers')", {"sql": ENDLESS})
+        await_running(ann, "hers")
+        assert posing.interruptAll() == []
+        assert posing.sql("CALL queries()").collect() == []
+        assert posing.sql("CALL status('hers')").first().state == "unknown"
+        assert not posing.sql("CALL cancel('hers')").first().cancelled
+        with pytest.raises(Exception, match="FORBIDDEN"):
+            posing.sql("CALL cancel('hers', owner => 'ann')")
+        assert not run.done()
+        assert admin.sql("CALL cancel('hers', owner => 'ann')").first().cancelled
+        assert "[CANCELLED]" in str(run.exception())
+
+
+def test_an_interrupt_ends_a_plain_query(ann):
+    with ThreadPoolExecutor() as threads:
+        run = threads.submit(lambda: ann.sql(ENDLESS).collect())
+        while not ann.sql("CALL queries()").where("progress >= 0 AND phase <> 'queued'").collect():
+            time.sleep(0.05)
+        ann.interruptAll()
+        assert "OPERATION_CANCELED" in str(run.exception())
+    assert json.loads(ann.sql("CALL report()").first().report)["error"]["code"] == "CANCELLED"
+
+
+def test_revoking_a_token_ends_its_queries_and_its_sessions(gateway, admin, add_user):
+    leaver = gateway.connect(add_user("leaver"))
+    with ThreadPoolExecutor() as threads:
+        run = threads.submit(leaver.sql, "CALL run(:sql, id => 'last')", {"sql": ENDLESS})
+        await_running(leaver, "last")
+        admin.sql("CALL revoke_user('leaver')")
+        assert "BAD_CREDENTIALS" in str(run.exception())
+    with pytest.raises(Exception, match="BAD_CREDENTIALS"):
+        leaver.sql("SELECT 1")
+
+
+def test_a_session_can_be_stopped(gateway, add_user):
+    session = gateway.connect(add_user("brief"))
+    session.sql("CALL gateway()")
+    session.client.release_session()
+
+
+def test_the_web_pages_are_for_operators(gateway, add_user):
+    def status(token):
+        request = urllib.request.Request(f"https://localhost:{gateway.pages_port}/environment/")
+        request.add_header("Authorization", "Basic " + b64encode(f"anyone:{token}".encode()).decode())
+        try:
+            trust = ssl.create_default_context(cafile=gateway.folder / "cert.pem")
+            return urllib.request.urlopen(request, context=trust).status
+        except urllib.error.HTTPError as refusal:
+            return refusal.code
+
+    assert [status(token) for token in ("", add_user("curious"), ADMIN_TOKEN)] == [401, 401, 200]
