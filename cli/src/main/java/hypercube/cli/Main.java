@@ -30,6 +30,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             VersionsCommand.class,
             ExplainCommand.class,
             QueryCommand.class,
+            PlanCommand.class,
             NightCommand.class,
             ShellCommand.class,
             ClusterCommand.class,
