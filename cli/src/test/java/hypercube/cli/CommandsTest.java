@@ -1,0 +1,168 @@
+package hypercube.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The commands over one embedded store, which they all use at once. */
+@Tag("slow")
+class CommandsTest {
+    private static final String TRIANGLE =
+            "SELECT a.src FROM edges a JOIN edges b ON b.src = a.dst JOIN edges c ON c.src = b.dst AND c.dst = a.src";
+
+    private static Terminal terminal;
+
+    @BeforeAll
+    static void loadTwoVersions(@TempDir Path folder) throws Exception {
+        terminal = new Terminal(folder);
+        terminal.write("my edges.csv", "src,dst\n1,2\n2,3\n3,1\n");
+        terminal.write("more.csv", "src,dst\n3,1\n");
+        terminal.write("ragged.csv", "src,dst\n1,2\n1,2,3\n");
+        terminal.write("other.csv", "colour\nred\n");
+        terminal.write("corrupt.parquet", "PAR1 is how it begins");
+        terminal.write("taken/notes.txt", "Mine.");
+        terminal.write("batch/triangle.sql", TRIANGLE + ";\n");
+        assertEquals(
+                1, terminal.json("load", "edges=my edges.csv").get("version").asLong());
+        assertEquals(
+                2,
+                terminal.json("load", "--append", "--key", "monday", "edges=more.csv")
+                        .get("version")
+                        .asLong());
+    }
+
+    @Test
+    void aLoadThatIsRepeatedWithItsKeyChangesNothing() throws Exception {
+        assertEquals(
+                2,
+                terminal.json("load", "--append", "--key", "monday", "edges=more.csv")
+                        .get("version")
+                        .asLong());
+        var versions = terminal.json("versions").get("versions");
+        assertEquals(List.of("3", "4"), versions.findValuesAsText("edges"));
+    }
+
+    @Test
+    void aQueryPublishesTheReportThatItPrints() throws Exception {
+        var estimate = terminal.json("explain", TRIANGLE, "--workers", "64");
+        var query = terminal.run(
+                "query",
+                "batch/triangle.sql",
+                "--workers",
+                "64",
+                "--repeat",
+                "2",
+                "--out",
+                "results/triangle",
+                "--json");
+        var report = query.with(0).json();
+        assertEquals(report, terminal.read("results/triangle/_report.json"));
+        assertEquals("complete", report.get("status").asText());
+        assertEquals(2, report.get("version").asLong());
+        assertEquals(6, report.get("result_rows").asLong());
+        assertEquals(2, report.get("seconds").size());
+        assertEquals(estimate.get("estimated_rows"), report.get("estimated_rows"));
+        assertEquals(1, report.get("shuffle_rounds").asInt());
+        assertTrue(query.err().contains("Estimate:"), query.err());
+    }
+
+    @Test
+    void aPlanNeedsNoData() throws Exception {
+        var plan = terminal.json(
+                "plan",
+                "r(a,b) s(b,c) t(c,a)",
+                "--rows",
+                "r=1e6",
+                "--rows",
+                "s=1e6",
+                "--rows",
+                "t=1e6",
+                "--workers",
+                "8");
+        assertEquals(8, plan.get("cells").asInt());
+        assertEquals(6e6, plan.get("estimated_rows").asDouble());
+    }
+
+    @Test
+    void anOlderVersionCanBeReadPairwiseAsCsv() throws Exception {
+        var query = terminal.run("query", TRIANGLE + " ORDER BY 1", "--version", "1", "--pairwise", "--format", "csv");
+        assertEquals("src\n1\n2\n3\n", query.with(0).out());
+    }
+
+    @Test
+    void theShellFollowsAScriptUntilItFails() throws Exception {
+        var shell = terminal.start("shell");
+        try (var input = shell.process().outputWriter()) {
+            input.write("""
+                    .mode csv
+                    CREATE TEMP VIEW ones AS
+                      SELECT dst, ';' AS mark FROM edges WHERE src = 1; TABLE ones;
+                    SELECT nonsense;
+                    SELECT 'never';
+                    """);
+        }
+        assertEquals("dst,mark\n2,;\n", shell.end().with(2).out());
+    }
+
+    @Test
+    void anInterruptedQueryPublishesNothing() throws Exception {
+        var query = terminal.start("query", "SELECT sum(hash(id)) FROM range(1e15)", "--out", "interrupted/out");
+        query.await(() -> Files.readString(query.err()).contains("%"));
+        query.process().destroy();
+        assertEquals(143, query.end().exitCode());
+        assertFalse(terminal.has("interrupted"));
+    }
+
+    /** The error's code, what its message must mention, and the command. */
+    static Stream<List<String>> badInputs() {
+        return Stream.of(
+                List.of("BAD_SQL", "`src`.*line 1 pos 7", "query", "SELECT scr FROM edges", "--out", "never/out"),
+                List.of("BAD_SQL", "edges", "explain", "SELECT * FROM edgs"),
+                List.of("BAD_SQL", "line 2 pos 11", "query", "SELECT *\nFROM edges ) x"),
+                List.of("FILE_NOT_FOUND", "missing.sql", "query", "missing.sql"),
+                List.of("FILE_NOT_FOUND", "missing.csv", "load", "edges=missing.csv"),
+                List.of("CORRUPT_FILE", "corrupt.parquet", "load", "edges=corrupt.parquet"),
+                List.of("MALFORMED_CSV", "(?i)line 3", "load", "edges=ragged.csv"),
+                List.of("SCHEMA_MISMATCH", "other.csv.*src", "load", "--append", "edges=other.csv"),
+                List.of("UNKNOWN_VERSION", "99", "night", "batch", "--version", "99", "--out", "never/night"),
+                List.of("OUTPUT_EXISTS", "taken", "query", TRIANGLE, "--out", "taken"),
+                List.of("OUTPUT_EXISTS", "taken", "night", "batch", "--out", "taken"),
+                List.of(
+                        "BAD_OPTION",
+                        "payments",
+                        "plan",
+                        "edges(a,b) payments(b,c)",
+                        "--rows",
+                        "edges=5",
+                        "--workers",
+                        "4"),
+                List.of("BAD_OPTION", "TABLE=PATH", "load", "edges"),
+                List.of("BAD_OPTION", "--workers", "query", TRIANGLE, "--workers", "0"),
+                List.of("BAD_OPTION", "06:00", "night", "batch", "--out", "never", "--deadline", "dawn"),
+                List.of("BAD_OPTION", "sc://", "versions", "--connect", "http://gateway"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("badInputs")
+    void badInputGetsOneMessageAndChangesNothing(List<String> example) throws Exception {
+        var words = Stream.concat(example.stream().skip(2), Stream.of("--json"));
+        var ended = terminal.run(words.toArray(String[]::new)).with(2);
+        assertEquals("failed", ended.json().get("status").asText());
+        assertEquals(example.get(0), ended.json().at("/error/code").asText(), ended.err());
+        var message = ended.json().at("/error/message").asText();
+        assertTrue(message.matches("(?s).*" + example.get(1) + ".*"), message);
+        assertTrue(ended.err().endsWith("hypercube: " + message + "\n"), ended.err());
+        assertFalse(terminal.has("never"));
+    }
+}
