@@ -69,7 +69,7 @@ public final class ClusterFile {
     private void readMachines() {
         var names = entries.take("machines", Names::expand).orElse(List.of());
         if (names.size() < 3) {
-            throw Mistake.of("machines: name at least 3, as in 'machines = node[1-16]'");
+            throw Mistake.of("machines: name at least 3, as in 'machines = host[1-16]'");
         }
         var addresses = entries.take("addresses", Names::expand).orElse(names);
         if (addresses.size() != names.size()) {

@@ -35,7 +35,7 @@ final class Names {
         var range = RANGE.matcher(item);
         if (!range.find()) {
             if (!NAME.matcher(item).matches()) {
-                throw Mistake.of("'%s' is neither a host name nor a range such as node[1-16]", item);
+                throw Mistake.of("'%s' is neither a host name nor a range such as host[1-16]", item);
             }
             if (names.size() == MOST) {
                 throw Mistake.of("there are more than %d names", MOST);
