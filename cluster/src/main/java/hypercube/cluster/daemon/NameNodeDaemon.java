@@ -85,8 +85,10 @@ public final class NameNodeDaemon implements Daemon {
         var state = beans.read("NameNode", "NameNodeStatus").path("State").asText();
         var files = beans.read("NameNode", "FSNamesystemState");
         int storage = site.layout().with(Role.DATANODE).size();
-        int live = files.path("NumLiveDataNodes").asInt()
-                - files.path("NumStaleDataNodes").asInt();
+        int live = Math.max(
+                0,
+                files.path("NumLiveDataNodes").asInt()
+                        - files.path("NumStaleDataNodes").asInt());
         long lacking = files.path("LowRedundancyBlocks").asLong()
                 + files.path("PendingReconstructionBlocks").asLong();
         boolean leads = state.equals("active");
