@@ -1,0 +1,88 @@
+"""Requests made through ./hypercube."""
+
+import json
+import os
+import subprocess
+
+import workload
+from history import HANG_SECONDS
+
+OUTCOMES = {0: "complete", 1: "failed", 2: "bad_input", 3: "refused", 4: "unknown"}
+
+
+class CommandLine:
+    name = "command line"
+
+    def __init__(self, recorder, launcher, gateways):
+        self.recorder = recorder
+        self.launcher = launcher
+        self.connect = "sc://" + ",".join(gateways)
+        self.running = {}
+        self._killed = set()
+
+    def load(self, batch):
+        files = [f"{table}={workload.file(self.recorder.folder, batch.key, table)}" for table in batch.tables]
+        with self.recorder.request("load", self.name, **vars(batch)) as request:
+            request.reply = self._run(request, "load", "--key", batch.key, *["--append"] * batch.append, *files)
+        return request
+
+    def versions(self):
+        with self.recorder.request("versions", self.name) as request:
+            request.reply = self._run(request, "versions")
+        return request
+
+    def query(self, name, version=None, workers=None, url=None):
+        with self.recorder.request("query", self.name, name=name, version=version, workers=workers, url=url) as request:
+            options = ["--out", url or self.recorder.folder / "results" / request.id]
+            options += ["--version", version] if version else []
+            options += ["--workers", workers] if workers else []
+            request.reply = self._run(request, "query", *options, "--", workload.sql(name))
+        return request
+
+    def night(self, name, queries):
+        """Starts the night, or resumes it. The reply identifies each result's file, to show that none is replaced."""
+        out = self.recorder.folder / "results" / name
+        with self.recorder.request("night", self.name, name=name) as request:
+            reply = self._run(request, "night", queries, "--out", out, limit_seconds=2 * HANG_SECONDS)
+            summary = out / "night.json"
+            request.reply = reply | {
+                "summary": json.loads(summary.read_text()) if summary.exists() else None,
+                "published": {
+                    str(report.parent.relative_to(out)): [report.stat().st_ino, report.stat().st_mtime_ns]
+                    for report in out.glob("[!._]*/[!._]*/_report.json")
+                },
+            }
+        return request
+
+    def kill(self, request_id):
+        """Whether the client was still running, and died of it."""
+        process = self.running.get(request_id)
+        if not process:
+            return False
+        self._killed.add(request_id)
+        process.kill()
+        return process.wait() < 0
+
+    def _run(self, request, command, *words, limit_seconds=HANG_SECONDS):
+        process = self.running[request.id] = subprocess.Popen(
+            [self.launcher, command, "--connect", self.connect, "--json", *map(str, words)],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            env=os.environ | {"HYPERCUBE_JAVA_OPTIONS": "-Xmx512m -XX:TieredStopAtLevel=1 -XX:ParallelGCThreads=2"},
+        )
+        try:
+            output, notes = process.communicate(timeout=limit_seconds)
+        except subprocess.TimeoutExpired:
+            process.kill()
+            return {"outcome": "hung", "notes": process.communicate()[1]}
+        finally:
+            del self.running[request.id]
+        if process.returncode < 0 and request.id in self._killed:
+            return {"outcome": "killed", "notes": notes}
+        try:
+            printed = json.loads(output)
+        except ValueError:
+            printed = None
+        outcome = OUTCOMES.get(process.returncode, "failed")
+        return {"outcome": outcome, "exit": process.returncode, "report": printed, "notes": notes}

@@ -1,0 +1,171 @@
+"""Requests made through the stock pyspark-client, each in a session of its own."""
+
+import concurrent.futures
+import contextlib
+import json
+import random
+import re
+import threading
+import uuid
+
+import pyarrow.parquet
+from pyspark.sql.connect.client import DefaultChannelBuilder
+from pyspark.sql.connect.client.retries import DefaultPolicy
+from pyspark.sql.connect.session import SparkSession
+
+import workload
+from history import HANG_SECONDS
+
+CHUNK_BYTES = 4 << 20
+
+
+def in_background(action):
+    """A future whose thread, if it hangs, does not keep the process alive."""
+    future = concurrent.futures.Future()
+
+    def run():
+        try:
+            future.set_result(action())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return future
+
+
+def call(spark, procedure, **arguments):
+    return spark.sql(f"CALL {procedure}({', '.join(f'{name} => :{name}' for name in arguments)})", arguments).collect()
+
+
+class Session(SparkSession):
+    """The stock session, with a short patience.
+
+    Its own way of closing is left out: that joins a thread pool which all sessions of the process share, and can
+    deadlock when the garbage collector does it.
+    """
+
+    def __init__(self, gateway):
+        super().__init__(DefaultChannelBuilder(f"sc://{gateway}", [("grpc.use_local_subchannel_pool", 1)]))
+        self.client.set_retry_policies([DefaultPolicy(max_retries=5, max_backoff=2000)])
+
+    def end(self):
+        with contextlib.closing(self.client._channel):
+            self.client.release_session()
+
+    def __del__(self):
+        pass
+
+
+class Connect:
+    """Stays with the gateway that answered last, but strays now and then, so that executors have to move."""
+
+    name = "pyspark"
+
+    def __init__(self, recorder, gateways, seed, straying=0.03):
+        self.recorder = recorder
+        self.gateways = gateways
+        self.gateway = gateways[0]
+        self._dice = random.Random(seed)
+        self._straying = straying
+
+    def load(self, batch):
+        def send(spark, request):
+            request.phase = "uploading"
+            pairs = [f"'{table}', array('{self._upload(spark, batch.key, table)}')" for table in batch.tables]
+            request.phase = "writing"
+            load = f"CALL load(tables => map({', '.join(pairs)}), append => {batch.append}, key => '{batch.key}')"
+            return {"report": {"version": spark.sql(load).collect()[0].version}}
+
+        return self._request("load", send, **vars(batch))
+
+    def versions(self):
+        def send(spark, _):
+            rows = call(spark, "versions")
+            return {"report": {"versions": [dict(version=row.version, key=row.key, tables=row.tables) for row in rows]}}
+
+        return self._request("versions", send)
+
+    def tidy(self):
+        """Has the store collect what crashed loads left behind, but keep every version."""
+        return self._request("tidy", lambda spark, _: {"expired": len(call(spark, "expire", keep=1_000_000))})
+
+    def query(self, name, version=None, workers=None, url=None):
+        def send(spark, request):
+            for setting, value in (("version", version), ("workers", workers)):
+                if value:
+                    spark.conf.set(f"spark.hypercube.{setting}", str(value))
+            if url:
+                return {"report": json.loads(call(spark, "run", sql=workload.sql(name), out=url)[0].report)}
+            rows = spark.sql(workload.sql(name)).toArrow()
+            self._save(request.id, rows)
+            try:
+                return {"report": json.loads(call(spark, "report")[0].report)}
+            except Exception as error:
+                return {"report": None, "notes": str(error)[:2000]}
+
+        return self._request("query", send, name=name, version=version, workers=workers, url=url)
+
+    def fetch(self, query):
+        """Copies to the record whatever the cluster has published at the query's URL."""
+
+        def send(spark, _):
+            url = query.sent["url"]
+            report = call(spark, "recall", url=f"{url}/_report.json")[0].text
+            try:
+                rows = spark.read.parquet(url).toArrow()
+            except Exception as error:
+                if report or "does not exist" not in str(error):
+                    raise
+                return {"exists": False}
+            folder = self._save(query.id, rows)
+            if report:
+                (folder / "_report.json").write_text(report)
+            return {"exists": True}
+
+        return self._request("fetch", send, query=query.id)
+
+    def _request(self, kind, send, **sent):
+        gateway = self._dice.choice(self.gateways) if self._dice.random() < self._straying else self.gateway
+        with self.recorder.request(kind, self.name, gateway=gateway, **sent) as request:
+            spark = Session(gateway)
+            reply = in_background(lambda: send(spark, request))
+            seen = []
+            follower = in_background(lambda: self._follow(spark, request, reply, seen))
+            try:
+                request.reply = {"outcome": "complete"} | reply.result(HANG_SECONDS)
+            except concurrent.futures.TimeoutError:
+                request.reply = {"outcome": "hung"}
+            except Exception as error:
+                # The client resends by itself, so no error proves that a load had no effect.
+                message = re.split(r"\s*JVM stacktrace", str(error))[0][:2000]
+                request.reply = {"outcome": "unknown" if kind == "load" else "failed", "notes": message}
+            request.reply["seen"] = list(seen)
+        if not request.complete and gateway == self.gateway:
+            self.gateway = self.gateways[(self.gateways.index(gateway) + 1) % len(self.gateways)]
+        follower.add_done_callback(lambda _: in_background(spark.end))
+        return request
+
+    @staticmethod
+    def _follow(spark, request, reply, seen):
+        """Notes each change of a query's phase and estimate. The traffic also lets TCP notice a vanished gateway."""
+        while not concurrent.futures.wait([reply], 0.25 if request.kind == "query" else 5).done:
+            with contextlib.suppress(Exception):
+                status = call(spark, "status")[0]
+                if request.kind == "query" and status.state in ("queued", "running"):
+                    request.phase = status.phase
+                    step = [status.phase, status.estimate and json.loads(status.estimate)["estimated_rows"]]
+                    if step not in seen[-1:]:
+                        seen.append(step)
+
+    def _upload(self, spark, key, table):
+        content = workload.file(self.recorder.folder, key, table).read_bytes()
+        name = f"{uuid.uuid4().hex}/{table}.parquet"
+        for offset in range(0, len(content), CHUNK_BYTES):
+            url = call(spark, "upload", name=name, offset=offset, bytes=content[offset : offset + CHUNK_BYTES])[0].url
+        return url
+
+    def _save(self, request_id, rows):
+        folder = self.recorder.folder / "results" / request_id
+        folder.mkdir(parents=True, exist_ok=True)
+        pyarrow.parquet.write_table(rows, folder / "rows.parquet", compression="zstd")
+        return folder

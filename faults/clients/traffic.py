@@ -1,0 +1,120 @@
+"""The clients that keep the cluster busy, and the audit of what is left when they have stopped."""
+
+import concurrent.futures
+import contextlib
+import itertools
+import random
+import threading
+import time
+
+import workload
+from clients.command_line import CommandLine
+from clients.connect import Connect, in_background
+from history import HANG_SECONDS
+
+WORKERS = (None, None, None, None, 3, 16, 64)
+ANALYSTS = 2
+
+
+class Traffic:
+    def __init__(self, recorder, launcher, gateways, batches):
+        self.recorder = recorder
+        self.batches = batches
+        self.command_line = CommandLine(recorder, launcher, gateways)
+        self.connect = Connect(recorder, gateways, batches.seed)
+        self._acknowledged = []
+        self._numbers = itertools.count(1)
+        self._stop = threading.Event()
+
+    def load_first(self):
+        request = self._load(self.command_line, self.batches.first())
+        if not request.complete:
+            raise RuntimeError(f"the first load failed: {request.reply}")
+
+    @contextlib.contextmanager
+    def flowing(self):
+        """Runs the clients during the block, and then lets them finish what they have sent."""
+        habits = [self._analyse] * ANALYSTS + [self._feed, self._script, self._run_night]
+
+        def repeat(habit, dice):
+            while not self._stop.is_set():
+                habit(dice)
+
+        clients = [
+            in_background(lambda habit=habit, seat=seat: repeat(habit, random.Random(f"{self.batches.seed}/{seat}")))
+            for seat, habit in enumerate(habits)
+        ]
+        try:
+            yield
+        finally:
+            self._stop.set()
+        for client in clients:
+            client.result()
+
+    def audit(self):
+        """Lists the versions, reads each of them whole, and fetches every result that the cluster was to keep."""
+        listing = self.connect.versions()
+        if not listing.complete:
+            return
+        reader = Connect(self.recorder, [self.connect.gateway], self.batches.seed)
+        stored = [request for request in self.recorder.requests if request.sent.get("url")]
+        with concurrent.futures.ThreadPoolExecutor(6) as pool:
+            versions = [entry["version"] for entry in listing.reply["report"]["versions"]]
+            list(pool.map(lambda version: reader.query("contents", version), versions))
+            list(pool.map(reader.fetch, stored))
+
+    def _analyse(self, dice):
+        if not self._query(self.connect, dice).complete:
+            self._stop.wait(1)
+
+    def _feed(self, dice):
+        self._load(self.connect, self.batches.later(next(self._numbers)))
+        chore, which = dice.random(), dice.random()
+        if chore < 0.1 and len(self._acknowledged) > 1:
+            self.connect.load(self._earlier(which)[0])
+        elif chore < 0.3:
+            self.connect.tidy()
+        else:
+            self.connect.versions()
+        self._stop.wait(dice.uniform(0.5, 2))
+
+    def _script(self, dice):
+        if dice.random() < 0.4:
+            self._load(self.command_line, self.batches.later(next(self._numbers)))
+        else:
+            self._query(self.command_line, dice)
+        self._stop.wait(1)
+
+    def _run_night(self, dice):
+        name = f"night-{dice.getrandbits(32):08x}"
+        queries = self.recorder.folder / "nights" / name
+        for place, query in enumerate(dice.sample(sorted(workload.QUERIES), 4)):
+            (queries / f"analyst-{place % 2}").mkdir(parents=True, exist_ok=True)
+            (queries / f"analyst-{place % 2}" / f"{query}.sql").write_text(workload.sql(query))
+        deadline = time.time() + 2 * HANG_SECONDS
+        while not self.command_line.night(name, queries).complete and time.time() < deadline:
+            time.sleep(1)
+        self._stop.wait(15)
+
+    def _query(self, client, dice):
+        name, workers = dice.choice(sorted(workload.QUERIES)), dice.choice(WORKERS)
+        pinned, stored, which = dice.random() < 0.25, dice.random() < 0.2, dice.random()
+        url = f"hdfs://hypercube/results/{self.batches.seed}-{dice.getrandbits(48):012x}" if stored else None
+        return client.query(name, self._earlier(which)[1] if pinned else None, workers, url)
+
+    def _earlier(self, fraction):
+        """An acknowledged batch and its version; the big first one only while there is no other."""
+        choices = self._acknowledged[1:] or self._acknowledged
+        return choices[int(fraction * len(choices))]
+
+    def _load(self, client, batch):
+        """Repeats a load whose outcome is unknown, as the documents say, until it is acknowledged."""
+        deadline = time.time() + HANG_SECONDS
+        request = client.load(batch)
+        if request.outcome in ("unknown", "killed"):
+            while not request.complete and time.time() < deadline:
+                time.sleep(1)
+                request = client.load(batch)
+        if request.complete:
+            self._acknowledged.append((batch, request.reply["report"]["version"]))
+        return request

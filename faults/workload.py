@@ -1,0 +1,87 @@
+"""What the clients load and ask.
+
+A batch is the files of one load, and its name is the load's key. Accounts trade in small circles, so that every
+transfer is part of some ring: every load changes the answers, and so does any row that is lost, doubled, or read from
+another version.
+"""
+
+import dataclasses
+from pathlib import Path
+
+import duckdb
+
+QUERIES = {file.stem: file.read_text() for file in sorted((Path(__file__).parent / "queries").glob("*.sql"))}
+APPENDED = ("transfers", "accounts")
+REPLACED = ("watchlist", "limits")
+CIRCLE = 32
+
+TABLES = {
+    # One transfer in fifty pays the merchant, one in a thousand has no payee, and one in a hundred is there twice.
+    "transfers": f"""
+        SELECT {{batch}}::BIGINT * 100000000 + i AS id, {{batch}} AS batch, draw(i, 1, {{accounts}}) AS src,
+               CASE WHEN i % 1000 = 7 THEN NULL WHEN i % 50 = 0 THEN 1
+                    WHEN i % 2 = 0 THEN draw(i, 2, {{accounts}})
+                    ELSE src - src % {CIRCLE} + draw(i, 2, {CIRCLE}) END AS dst,
+               (draw(i, 3, 100000) / 100)::DECIMAL(12, 2) AS amount, draw(i, 4, 90 * 86400) AS second
+        FROM range({{rows}}) rows(i), range(2) copies(copy) WHERE copy = 0 OR i % 100 = 1""",
+    # Later batches name some accounts again, which multiplies the rings through them.
+    "accounts": """
+        SELECT CASE WHEN {batch} = 0 THEN i ELSE draw(i, 5, {accounts}) END AS account, {batch} AS batch,
+               'region-' || draw(i, 6, 12) AS region
+        FROM range(CASE WHEN {batch} = 0 THEN {accounts} ELSE 50 END) rows(i)""",
+    "watchlist": "SELECT draw(i, 7, {accounts}) AS account, {batch} AS batch FROM range(300) rows(i)",
+    "limits": """
+        SELECT 'region-' || i AS region, {batch} AS batch, draw(i, 8, 500)::DECIMAL(12, 2) AS smallest
+        FROM range(12) rows(i)""",
+}
+
+# Has no join, and depends on every column of every row: it shows whether a version is still whole.
+CONTENTS = """
+    SELECT 'transfers' AS name, batch, count(*) AS size,
+           CAST(sum((id % 1009 + 1) * (src + 3 * coalesce(dst, -1) + second + amount * 100)) AS BIGINT) AS digest
+    FROM transfers GROUP BY batch
+    UNION ALL SELECT 'accounts', batch, count(*), CAST(sum(account * CAST(substr(region, 8) AS INT)) AS BIGINT)
+    FROM accounts GROUP BY batch
+    UNION ALL SELECT 'watchlist', batch, count(*), CAST(sum(account) AS BIGINT) FROM watchlist GROUP BY batch
+    UNION ALL SELECT 'limits', batch, count(*), CAST(sum(smallest) AS BIGINT) FROM limits GROUP BY batch"""
+
+
+def sql(name):
+    return CONTENTS if name == "contents" else QUERIES[name]
+
+
+def file(folder, key, table):
+    return folder / "batches" / key / f"{table}.parquet"
+
+
+@dataclasses.dataclass(frozen=True)
+class Batch:
+    key: str
+    append: bool
+    tables: tuple
+
+
+@dataclasses.dataclass(frozen=True)
+class Batches:
+    folder: Path
+    seed: int
+    transfers: int
+
+    def first(self):
+        return self._write(0, Batch("batch-0", False, APPENDED + REPLACED), self.transfers)
+
+    def later(self, number):
+        append = number % 4 != 0
+        batch = Batch(f"batch-{number}", append, APPENDED if append else REPLACED)
+        return self._write(number, batch, self.transfers // 500)
+
+    def _write(self, number, batch, rows):
+        with duckdb.connect(config={"threads": 1}) as db:
+            salt = f"{self.seed}, {number}"
+            db.execute(f"CREATE MACRO draw(i, stream, n) AS (hash(concat_ws(' ', i, stream, {salt})) % n)::BIGINT")
+            for table in batch.tables:
+                path = file(self.folder, batch.key, table)
+                path.parent.mkdir(parents=True, exist_ok=True)
+                select = TABLES[table].format(batch=number, rows=rows, accounts=self.transfers // 20)
+                db.execute(f"COPY ({select}) TO '{path}'")
+        return batch
