@@ -1,0 +1,62 @@
+"""The promises about loads and versions. Each check yields what it finds wrong."""
+
+import collections
+
+from checker.versions import listed_keys, reported_version
+
+NOTHING_PUBLISHED = {"failed", "bad_input", "refused"}
+
+
+def acknowledged_loads_survive(case):
+    versions = case.versions
+    read_whole = {
+        one.sent["version"] for one in case.history.of("query") if one.complete and one.sent["name"] == "contents"
+    }
+    for load in versions.loads:
+        version = reported_version(load)
+        if load.complete and versions.keys.get(version) != load.sent["key"]:
+            yield f"{load} was acknowledged as version {version}, which in the end is {versions.keys.get(version)}"
+    if unread := sorted(set(versions.keys) - read_whole):
+        yield f"versions {unread} could not be read at the end"
+
+
+def a_load_is_published_at_most_once(case):
+    for key, times in collections.Counter(case.versions.keys.values()).items():
+        attempts = [load for load in case.versions.loads if load.sent["key"] == key]
+        if times > 1:
+            yield f"{key} was published {times} times"
+        if all(load.outcome in NOTHING_PUBLISHED for load in attempts):
+            yield f"{key} was published, though its attempts were: {[f'{load}: {load.outcome}' for load in attempts]}"
+
+
+def versions_never_change(case):
+    versions = case.versions
+    for listing in versions.listings:
+        keys = listed_keys(listing)
+        newest = max([*keys, versions.newest_known(listing.began)])
+        if keys != {version: key for version, key in versions.keys.items() if version <= newest}:
+            odd = sorted(keys.items() ^ versions.keys.items())[:5]
+            yield f"{listing} differs from the last list up to version {newest}: {odd}"
+        for entry in listing.reply["report"]["versions"]:
+            tables = versions.files(entry["version"]) or {}
+            expected = {table: sum(map(case.oracle.rows, files)) for table, files in tables.items()}
+            if entry["tables"] != expected:
+                yield f"{listing} gives version {entry['version']} the rows {entry['tables']}, not {expected}"
+                break
+
+
+def loads_are_ordered_as_acknowledged(case):
+    first_sent = {}
+    for load in sorted(case.versions.loads, key=lambda load: load.began):
+        first_sent.setdefault(load.sent["key"], load)
+    for version, key in case.versions.keys.items():
+        if key in first_sent and version <= case.versions.newest_known(first_sent[key].began):
+            yield f"{first_sent[key]} became version {version}, though a later version existed before it was sent"
+
+
+CHECKS = (
+    acknowledged_loads_survive,
+    a_load_is_published_at_most_once,
+    versions_never_change,
+    loads_are_ordered_as_acknowledged,
+)

@@ -1,0 +1,235 @@
+"""The checker accepts a good history, and rejects it once any one thing is wrong with it."""
+
+import json
+import math
+import shutil
+import tempfile
+import unittest
+from pathlib import Path
+
+import duckdb
+
+import workload
+from checker.verdict import CHECKS, Case
+from history import Fault, History, Request
+
+LEDGER = {"shuffle_rounds": 1, "fallbacks": [], "estimated_rows": 100, "shuffled_rows": 100}
+NIGHT_RESULT = "night/analyst/listed"
+
+
+class Story(unittest.TestCase):
+    """Two loads, a query between them and one after, a night, a dead worker, and the audit."""
+
+    caught = set()
+
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        batches = workload.Batches(self.folder, seed=1, transfers=10_000)
+        self.batches = [batches.first(), batches.later(1)]
+        self.requests = {}
+        self.faults = [Fault("kill_executor", "m4", "worker", "gone", [], 51, 52, 55)]
+        self.load("first", 0, at=10)
+        self.query("early", "listed", 1, at=20)
+        self.load("second", 1, at=30)
+        self.query("late", "watched", 2, at=50)
+        self.night("night", at=60)
+        self.listing("list", at=80)
+        for version in (1, 2):
+            self.query(f"audit-{version}", "contents", version, at=90, pinned=version)
+
+    def add(self, name, kind, at, sent, **reply):
+        self.requests[name] = Request(
+            name, kind, "command line", sent, at, at + 5, {"outcome": "complete", "exit": 0} | reply
+        )
+
+    def load(self, name, batch, at):
+        self.add(name, "load", at, vars(self.batches[batch]), report={"status": "complete", "version": batch + 1})
+
+    def listing(self, name, at, length=2):
+        versions = [
+            {"version": version, "key": f"batch-{version - 1}", "tables": self.sizes(version)}
+            for version in range(1, length + 1)
+        ]
+        self.add(name, "versions", at, {}, report={"status": "complete", "versions": versions})
+
+    def query(self, name, query, version, at, pinned=None):
+        report = self.publish(name, workload.sql(query), version)
+        sent = {"name": query, "version": pinned, "url": None}
+        self.add(name, "query", at, sent, report=report, notes="Estimate: 100 rows\n 10% shuffling\n")
+
+    def night(self, name, at, version=2):
+        (self.folder / "nights/night/analyst").mkdir(parents=True, exist_ok=True)
+        (self.folder / "nights/night/analyst/listed.sql").touch()
+        self.publish(NIGHT_RESULT, workload.sql("listed"), version)
+        run = LEDGER | {"started_epoch_millis": 1000 * at, "seconds": 1}
+        summary = {"version": version, "queries": [{"name": "analyst/listed", "status": "complete", "runs": [run]}]}
+        reply = {"report": {"status": "complete"}, "summary": summary, "published": {"analyst/listed": [1, 1]}}
+        self.add(name, "night", at, {"name": "night"}, **reply)
+
+    def tables(self, version, **other_versions):
+        db = duckdb.connect()
+        for table in workload.TABLES:
+            batches = [batch for batch in self.batches[: other_versions.get(table, version)] if table in batch.tables]
+            files = [str(workload.file(self.folder, batch.key, table)) for batch in batches]
+            db.execute(f"CREATE VIEW {table} AS FROM read_parquet({files})")
+        return db
+
+    def sizes(self, version):
+        with self.tables(version) as db:
+            return {table: db.execute(f"SELECT count(*) FROM {table}").fetchone()[0] for table in workload.TABLES}
+
+    def publish(self, name, sql, version, **other_versions):
+        folder = self.folder / "results" / name
+        folder.mkdir(parents=True, exist_ok=True)
+        with self.tables(version, **other_versions) as db:
+            rows = db.execute(f"COPY ({sql}) TO '{folder}/rows.parquet'").fetchone()[0]
+        report = LEDGER | {"status": "complete", "version": version, "result_rows": rows}
+        (folder / "_report.json").write_text(json.dumps(report))
+        return report
+
+    def tamper(self, name, change, query="watched"):
+        """Replaces a result with `change` of the right one, and makes its report agree."""
+        report = self.publish(name, f"WITH answer AS ({workload.sql(query)}) {change}", 2)
+        if name in self.requests:
+            self.requests[name].reply["report"] = report
+
+    def fail_with(self, name, outcome, code):
+        self.requests[name].reply |= {"outcome": outcome, "exit": code, "report": {"status": "failed", "error": {}}}
+
+    def broken(self):
+        return set(Case.of(History(self.folder, list(self.requests.values()), self.faults)).violations())
+
+    def assertBreaks(self, promise):
+        self.assertIn(promise, self.broken())
+        self.caught.add(promise)
+
+    def test_the_story_as_told_is_good(self):
+        self.assertEqual(set(), self.broken())
+
+    def test_a_load_of_unknown_outcome_may_have_happened(self):
+        self.fail_with("second", "unknown", 4)
+        self.faults.append(Fault("kill_machine", "m1", "machine", "gone", [], 31, 32, 33))
+        self.assertEqual(set(), self.broken())
+
+    def test_a_lost_load(self):
+        self.listing("list", at=80, length=1)
+        self.assertBreaks("acknowledged_loads_survive")
+
+    def test_a_version_that_cannot_be_read(self):
+        self.fail_with("audit-1", "failed", 1)
+        self.assertBreaks("acknowledged_loads_survive")
+
+    def test_a_version_that_has_lost_rows(self):
+        self.tamper("audit-2", "SELECT * REPLACE (size - 1 AS size) FROM answer", "contents")
+        self.assertBreaks("each_result_is_exactly_the_join")
+
+    def test_a_failed_load_that_was_published(self):
+        self.fail_with("second", "failed", 1)
+        self.assertBreaks("a_load_is_published_at_most_once")
+
+    def test_a_load_published_twice(self):
+        versions = self.requests["list"].reply["report"]["versions"]
+        versions.append(versions[-1] | {"version": 3})
+        self.assertBreaks("a_load_is_published_at_most_once")
+
+    def test_a_stale_list(self):
+        self.listing("stale", at=40, length=1)
+        self.assertBreaks("versions_never_change")
+
+    def test_loads_out_of_order(self):
+        self.load("first", 0, at=40)
+        self.assertBreaks("loads_are_ordered_as_acknowledged")
+
+    def test_a_stale_read(self):
+        self.query("late", "watched", 1, at=50)
+        self.assertBreaks("each_query_reads_the_version_that_it_should")
+
+    def test_another_version_than_was_asked_for(self):
+        self.query("late", "watched", 2, at=50, pinned=1)
+        self.assertBreaks("each_query_reads_the_version_that_it_should")
+
+    def test_a_missing_row(self):
+        self.tamper("late", "FROM answer OFFSET 1")
+        self.assertBreaks("each_result_is_exactly_the_join")
+
+    def test_a_doubled_row(self):
+        self.tamper("late", "FROM answer UNION ALL (FROM answer LIMIT 1)")
+        self.assertBreaks("each_result_is_exactly_the_join")
+
+    def test_duplicates_that_were_merged(self):
+        self.tamper("late", "SELECT DISTINCT * FROM answer")
+        self.assertBreaks("each_result_is_exactly_the_join")
+
+    def test_a_read_across_two_versions(self):
+        self.query("late", "regions", 2, at=50)
+        self.requests["late"].reply["report"] = self.publish("late", workload.sql("regions"), 2, accounts=1)
+        self.assertBreaks("each_result_is_exactly_the_join")
+
+    def test_a_wrong_result_of_the_night(self):
+        self.tamper(NIGHT_RESULT, "FROM answer OFFSET 1", "listed")
+        self.assertBreaks("each_result_is_exactly_the_join")
+
+    def test_complete_without_a_result(self):
+        shutil.rmtree(self.folder / "results/late")
+        self.assertBreaks("each_result_is_exactly_the_join")
+
+    def test_a_failure_that_left_a_result(self):
+        self.fail_with("late", "failed", 1)
+        self.assertBreaks("a_result_is_whole_or_absent")
+
+    def test_a_result_published_twice(self):
+        self.night("resumed", at=70)
+        self.requests["resumed"].reply["published"] = {"analyst/listed": [2, 2]}
+        self.assertBreaks("a_night_keeps_its_version_and_publishes_once")
+
+    def test_a_night_that_changes_its_version(self):
+        self.night("resumed", at=70, version=1)
+        self.assertBreaks("a_night_keeps_its_version_and_publishes_once")
+
+    def test_too_many_rows(self):
+        self.requests["late"].reply["report"]["shuffled_rows"] = 150
+        self.assertEqual(set(), self.broken())
+        self.requests["late"].reply["report"]["shuffled_rows"] = 151
+        self.assertBreaks("shuffled_rows_stay_within_the_estimate")
+
+    def test_too_many_rows_without_a_fault(self):
+        self.requests["early"].reply["report"]["shuffled_rows"] = 111
+        self.assertBreaks("shuffled_rows_stay_within_the_estimate")
+
+    def test_an_estimate_printed_late(self):
+        self.requests["late"].reply["notes"] = " 10% shuffling\nEstimate: 100 rows\n"
+        self.assertBreaks("the_estimate_comes_first")
+
+    def test_an_estimate_revised_afterwards(self):
+        self.requests["early"].reply["seen"] = [["shuffling", 60]]
+        self.assertBreaks("the_estimate_comes_first")
+
+    def test_a_refusal_without_cause(self):
+        self.fail_with("early", "refused", 3)
+        self.assertBreaks("nothing_fails_without_a_fault")
+
+    def test_a_query_that_one_worker_fails(self):
+        self.fail_with("late", "failed", 1)
+        self.assertBreaks("losing_one_worker_fails_no_query")
+
+    def test_a_night_that_one_machine_fails(self):
+        self.fail_with("night", "failed", 1)
+        self.faults.append(Fault("kill_machine", "m1", "machine", "gone", [], 61, 62, 63))
+        self.assertBreaks("losing_one_machine_fails_no_night")
+
+    def test_a_fault_blamed_on_the_input(self):
+        self.fail_with("late", "bad_input", 2)
+        self.assertBreaks("failures_are_reported_as_documented")
+
+    def test_no_reply(self):
+        self.requests["late"].reply = {"outcome": "hung"}
+        self.assertBreaks("nothing_hangs")
+
+    def test_no_recovery(self):
+        self.faults[0].recovered = math.inf
+        self.assertBreaks("nothing_hangs")
+
+    @classmethod
+    def tearDownClass(cls):
+        untried = {check.__name__ for check in CHECKS} - cls.caught
+        assert not untried, f"no bad history was rejected by {untried}"

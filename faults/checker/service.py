@@ -1,0 +1,76 @@
+"""The promises about when a request may fail, and how."""
+
+import math
+
+from checker.estimates import night_runs
+
+
+def reason(request):
+    error = (request.reply.get("report") or {}).get("error")
+    return f"{request.outcome}: {error or request.reply.get('notes', '')[-600:]}"
+
+
+def cluster_faults(case, began, ended):
+    return [fault for fault in case.history.faults_between(began, ended) if fault.costs != "client"]
+
+
+def failures(case):
+    """Whatever the cluster did not complete, as (kind, label, reason, the faults at the time)."""
+    for request in case.history.requests:
+        if request.outcome not in ("complete", "killed", "hung"):
+            yield request.kind, request, reason(request), cluster_faults(case, request.began, request.ended)
+    for label, began, ended, run in night_runs(case.history):
+        faults = case.history.faults_between(began, ended if run.get("seconds") else math.inf)
+        if run.get("error") and not any(fault.costs == "client" for fault in faults):
+            yield "query", label, run["error"], faults
+
+
+def nothing_fails_without_a_fault(case):
+    for _, label, why, faults in failures(case):
+        if not faults:
+            yield f"{label}: {why}"
+
+
+def losing_one_worker_fails_no_query(case):
+    for kind, label, why, faults in failures(case):
+        if kind == "query" and [fault.costs for fault in faults] == ["worker"]:
+            yield f"{label} met only {faults[0]}: {why}"
+
+
+def losing_one_machine_fails_no_night(case):
+    for kind, label, why, faults in failures(case):
+        if kind == "night" and len(faults) == 1 and faults[0].costs in ("worker", "machine"):
+            yield f"{label} met only {faults[0]}: {why}"
+
+
+def failures_are_reported_as_documented(case):
+    for request in case.history.requests:
+        if "exit" in request.reply:
+            code, report = request.reply["exit"], request.reply["report"]
+            if code not in ((0, 1, 3, 4) if request.kind == "load" else (0, 1, 3)):
+                yield f"{request} was good input, and ended with exit code {code}: {reason(request)}"
+            elif (
+                not report
+                or report.get("status") != ("failed" if code else "complete")
+                or code
+                and "error" not in report
+            ):
+                yield f"{request} ended with exit code {code}, and printed {report}"
+
+
+def nothing_hangs(case):
+    for request in case.history.requests:
+        if request.outcome == "hung":
+            yield f"{request} got no reply, during {list(map(str, cluster_faults(case, request.began, request.ended)))}"
+    for fault in case.history.faults:
+        if fault.recovered == math.inf:
+            yield f"the cluster did not recover by itself from {fault}"
+
+
+CHECKS = (
+    nothing_fails_without_a_fault,
+    losing_one_worker_fails_no_query,
+    losing_one_machine_fails_no_night,
+    failures_are_reported_as_documented,
+    nothing_hangs,
+)

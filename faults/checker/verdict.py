@@ -1,0 +1,71 @@
+"""Holds records against every promise, and says how much they tested."""
+
+import collections
+import dataclasses
+
+from checker import answers, estimates, loads, service
+from checker.oracle import Oracle
+from checker.versions import Versions
+from history import History
+
+CHECKS = loads.CHECKS + answers.CHECKS + estimates.CHECKS + service.CHECKS
+
+
+@dataclasses.dataclass(frozen=True)
+class Case:
+    history: History
+    versions: Versions
+    answers: list
+    oracle: Oracle
+
+    @staticmethod
+    def of(history):
+        versions = Versions(history)
+        return Case(history, versions, list(answers.collect(history, versions)), Oracle())
+
+    def violations(self):
+        """What each broken promise's check found, by the check's name."""
+        found = {check.__name__: list(check(self)) for check in CHECKS}
+        return {name: findings for name, findings in found.items() if findings}
+
+
+def announce(folders):
+    """Prints the verdict, and returns whether every promise was kept."""
+    histories, broken, results = [], collections.Counter(), 0
+    for folder in folders:
+        case = Case.of(History.read(folder))
+        histories.append(case.history)
+        results += len(case.answers)
+        for name, findings in case.violations().items():
+            broken[name] += len(findings)
+            for finding in findings:
+                print(f"VIOLATION in {folder.name}, {name}: {finding}")
+    print_coverage(histories)
+    print(f"{results} results compared with DuckDB's\n")
+    for check in CHECKS:
+        name = check.__name__
+        print(f"{f'BROKEN x{broken[name]}' if broken[name] else 'kept':12}{name.replace('_', ' ')}")
+    print(f"{len(CHECKS) - len(broken)} passed, {len(broken)} failed")
+    return not broken
+
+
+def print_coverage(histories):
+    faults = [fault for history in histories for fault in history.faults if fault.evidence]
+    phases = sorted({phase for fault in faults for phase in fault.phases if phase.startswith(("load", "query"))})
+    phases = [phase for phase in phases if not phase.endswith(" sent")]
+    print(f"\n{'':24}{'struck':>7}", *(f"{phase.partition(' ')[2]:>13}" for phase in phases))
+    for kind in sorted({fault.kind for fault in faults}):
+        ones = [fault for fault in faults if fault.kind == kind]
+        print(f"{kind:24}{len(ones):7}", *(f"{sum(phase in one.phases for one in ones):13}" for phase in phases))
+    print(f"{len(faults)} faults struck; {sum(len(history.faults) for history in histories) - len(faults)} missed\n")
+    for kind in ("load", "query", "night"):
+        outcomes = collections.Counter(request.outcome for history in histories for request in history.of(kind))
+        print(f"{kind}:", ", ".join(f"{times} {outcome}" for outcome, times in outcomes.most_common()))
+    alone = sum(
+        [fault.costs for fault in history.faults_between(query.began, query.ended)] == ["worker"]
+        for history in histories
+        for query in history.of("query")
+    )
+    ratios = [rows / estimate for history in histories for *_, rows, estimate in estimates.ledgers(history) if estimate]
+    print(f"{alone} queries met the loss of one worker alone")
+    print(f"shuffled rows were at most {max(ratios, default=0):.2f} times the estimate")
