@@ -1,0 +1,157 @@
+"""The command line of faults/run."""
+
+import argparse
+import contextlib
+import os
+import resource
+import signal
+import subprocess
+import sys
+import time
+import traceback
+import unittest
+from pathlib import Path
+
+import catalogue
+import ledger
+import nemesis
+import workload
+from checker import verdict
+from clients.traffic import Traffic
+from history import Recorder
+from lab import cluster
+from lab.system import run
+
+HERE = Path(__file__).resolve().parent
+ISOLATED = "FAULTS_ISOLATED"
+
+
+def count(text):
+    return int(float(text))
+
+
+def parser():
+    top = argparse.ArgumentParser(
+        prog="faults/run", description="Tests the promises under faults; see faults/README.md."
+    )
+    commands = top.add_subparsers(required=True)
+
+    def command(action, *parents):
+        one = commands.add_parser(action.__name__.removesuffix("_"), help=action.__doc__, parents=parents)
+        one.set_defaults(action=action)
+        return one
+
+    clients = argparse.ArgumentParser(add_help=False)
+    clients.add_argument("--seed", type=int, default=1)
+    clients.add_argument("--transfers", type=count, default=1_000_000, help="rows of the first load (default: 1e6)")
+    clients.add_argument("--out", type=Path, help="a new folder for the record (default: below target/faults)")
+    clients.add_argument("--launcher", type=Path, default=HERE.parent / "hypercube", help="of another checkout")
+    lab = argparse.ArgumentParser(add_help=False)
+    lab.add_argument("--machines", type=int, default=5)
+    lab.add_argument("--unprivileged", action="store_true", help="do without namespaces and mounts, even as root")
+
+    options = command(strike, clients, lab)
+    options.add_argument("--faults", type=int, default=33, help="how many, companions aside (default: 33, each kind)")
+    options.add_argument("--seconds", type=float, default=float("inf"), help="start no fault after this long")
+    options.add_argument("--kinds", nargs="+", choices=catalogue.KINDS, metavar="KIND", help=", ".join(catalogue.KINDS))
+    options = command(record, clients)
+    options.add_argument("--gateways", nargs="+", required=True, metavar="HOST:PORT")
+    options.add_argument("--seconds", type=float, required=True)
+    command(check).add_argument("records", type=Path, nargs="+")
+    command(ledger_, clients, lab)
+    command(selftest)
+    return top
+
+
+def strike(options):
+    """Start a cluster here, break it under load, and check the record."""
+    with running_cluster(options) as (lab, traffic):
+        possible = [name for name, kind in catalogue.KINDS.items() if kind.needs in lab.abilities | {None}]
+        if impossible := [name for name in options.kinds or catalogue.KINDS if name not in possible]:
+            print("Not possible on this machine:", ", ".join(impossible))
+        kinds = [name for name in options.kinds or possible if name in possible]
+        if not kinds:
+            return False
+        enemy = nemesis.Nemesis(lab, traffic)
+        enemy.keep_old_disks()
+        with traffic.flowing():
+            enemy.run(nemesis.schedule(options.seed, kinds, sorted(lab.machines)), options.faults, options.seconds)
+        traffic.audit()
+    return verdict.announce([traffic.recorder.folder])
+
+
+def record(options):
+    """Only be the clients of a new, empty cluster that something else breaks."""
+    traffic = new_traffic(options, new_folder(options), options.gateways)
+    with traffic.flowing():
+        time.sleep(options.seconds)
+    traffic.audit()
+    return True
+
+
+def check(options):
+    """Check records, and total them."""
+    return verdict.announce(options.records)
+
+
+def ledger_(options):
+    """Hold the ledger against the bytes that the kernel counts."""
+    with running_cluster(options) as (lab, traffic):
+        return ledger.agrees_with_kernel(lab, traffic)
+
+
+def selftest(_):
+    """Show that the checker rejects bad histories."""
+    return unittest.main("checker.selftest", argv=["selftest"], exit=False).result.wasSuccessful()
+
+
+def new_folder(options):
+    folder = options.out or HERE.parent / "target" / "faults" / f"{time.strftime('%m%d-%H%M%S')}-seed-{options.seed}"
+    (folder / "results").mkdir(parents=True)
+    print("The record is in", folder)
+    return folder.resolve()
+
+
+def new_traffic(options, folder, gateways):
+    batches = workload.Batches(folder, options.seed, options.transfers)
+    traffic = Traffic(Recorder(folder), options.launcher.resolve(), gateways, batches)
+    traffic.load_first()
+    return traffic
+
+
+@contextlib.contextmanager
+def running_cluster(options):
+    if ISOLATED in os.environ:
+        run("ip", "link", "set", "lo", "up")
+    else:
+        subprocess.run([options.launcher.resolve(), "--version"], check=True)
+        if not options.unprivileged:
+            restart_isolated()
+    os.environ["HYPERCUBE_NO_BUILD"] = "1"
+    folder = new_folder(options)
+    abilities = cluster.abilities(ISOLATED in os.environ)
+    with contextlib.closing(cluster.Cluster(folder, options.launcher.resolve(), options.machines, abilities)) as lab:
+        lab.start()
+        yield lab, new_traffic(options, folder, lab.gateways())
+
+
+def restart_isolated():
+    """Moves into new network and mount namespaces, if that is allowed; all that is made in them ends with the run."""
+    unshare = ["unshare", "--net", "--mount"]
+    with contextlib.suppress(OSError):
+        run(*unshare, "ip", "link", "set", "lo", "up")
+        os.execvpe("unshare", [*unshare, sys.executable, *sys.argv], os.environ | {ISOLATED: "1"})
+
+
+def main():
+    options = parser().parse_args()
+    sys.stdout.reconfigure(line_buffering=True)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    try:
+        passed = options.action(options)
+    except (Exception, KeyboardInterrupt):
+        traceback.print_exc()
+        passed = False
+    # The threads of a client that hangs would keep an orderly exit waiting.
+    os._exit(0 if passed else 1)

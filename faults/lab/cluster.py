@@ -1,0 +1,119 @@
+"""A whole cluster on this computer, made of whatever kinds of network, disk and clock can be had here."""
+
+import json
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+from history import HANG_SECONDS
+from lab import processes
+from lab.disk import Ext4, Folder
+from lab.machine import Machine
+from lab.network import Bridge, Loopback
+from lab.system import run
+
+TOOLS = {"network": ("ip", "tc", "nft", "nsenter"), "delay": ("vde_switch", "wirefilter"), "disk": ("mkfs.ext4",)}
+
+
+def abilities(isolated):
+    """`isolated` says that this process is root in network and mount namespaces of its own."""
+    found = {name for name, tools in TOOLS.items() if isolated and all(map(shutil.which, tools))}
+    if not os.access("/dev/loop-control", os.W_OK):
+        found.discard("disk")
+    if "network" not in found or not os.access("/dev/net/tun", os.W_OK):
+        found.discard("delay")
+    return found | ({"clock"} if shutil.which("cc") else set())
+
+
+class Cluster:
+    def __init__(self, folder, launcher, size, abilities):
+        self.launcher = launcher
+        self.abilities = abilities
+        self.config = folder / "cluster.conf"
+        self.latest = None
+        self._disks = folder / "machines"
+        self._disks.mkdir()
+        (folder / "logs").mkdir()
+        names = [f"m{number}" for number in range(1, size + 1)]
+        self.network = (Bridge if "network" in abilities else Loopback)(names)
+        self.config.write_text(
+            f"machines = {' '.join(names)}\n"
+            f"addresses = {' '.join(self.network.addresses[name] for name in names)}\n"
+            f"data = {self._disks}\nsecure = false\nworker.cores = 1\nworker.memory = 1g\n"
+        )
+        clock = self._disks / "clock.so" if "clock" in abilities else None
+        if clock:
+            run("cc", "-O2", "-shared", "-fPIC", "-o", clock, Path(__file__).with_name("clock.c"), "-ldl")
+        self.machines = {
+            name: Machine(
+                name,
+                [*self.network.inside(name), launcher, "node", "--config", self.config, "--name", name],
+                (Ext4 if "disk" in abilities else Folder)(self._disks / name),
+                clock,
+                folder / "logs",
+            )
+            for name in names
+        }
+
+    def start(self):
+        for machine in self.machines.values():
+            machine.start()
+        self._command("format")
+        if not self.wait_until_whole():
+            raise RuntimeError(f"the cluster did not start: {self.latest}")
+
+    def close(self):
+        for machine in self.machines.values():
+            machine.kill()
+        for machine in self.machines.values():
+            machine.save_logs()
+            machine.disk.close()
+        shutil.rmtree(self._disks)
+
+    def gateways(self):
+        return [url.removeprefix("sc://") for url in self.latest["gateways"]]
+
+    def wait_until_whole(self):
+        return self._wait(lambda status: status.get("whole"))
+
+    def wait_until_all_serve(self):
+        """Whole, but for blocks that are still being copied."""
+        return self._wait(
+            lambda status: status.get("ready") and all("lack a copy" in one for one in status["problems"])
+        )
+
+    def _wait(self, condition):
+        """Starts any supervisor that has ended, as the systemd unit does."""
+        deadline = time.time() + HANG_SECONDS
+        while time.time() < deadline:
+            for machine in self.machines.values():
+                if not machine.running():
+                    machine.start()
+            self.latest = self._command("status")
+            if condition(self.latest):
+                return True
+            time.sleep(1.5)
+        return False
+
+    def processes(self, **wanted):
+        """As of the latest status; and only those that really are processes of our machines."""
+        listed = [process for process in self.latest.get("processes", []) if wanted.items() <= process.items()]
+        ours = {name: self.machines[name].pids() for name in {process["machine"] for process in listed}}
+        return [process for process in listed if process["pid"] in ours[process["machine"]]]
+
+    def executors(self, name):
+        """Executors come and go too fast for a status to know them."""
+        return processes.running_class(self.machines[name].pids(), "ExecutorBackend")
+
+    def only_works(self, name):
+        """Whether the machine has no part in running the cluster."""
+        roles = {process["role"] for process in self.latest["processes"] if process["machine"] == name}
+        return roles <= {"node", "datanode", "worker", "executor"}
+
+    def _command(self, *words):
+        command = [self.launcher, "cluster", *words, "--config", self.config, "--json"]
+        light = os.environ | {"HYPERCUBE_JAVA_OPTIONS": "-XX:TieredStopAtLevel=1 -XX:ParallelGCThreads=1"}
+        done = subprocess.run(command, capture_output=True, timeout=HANG_SECONDS, env=light)
+        return json.loads(done.stdout or "{}")

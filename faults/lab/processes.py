@@ -1,0 +1,66 @@
+"""Signals, with proof that they took effect."""
+
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+from lab.system import Missed, observe
+
+
+def state(pid):
+    """The kernel's letter for the process, such as T for stopped; None once all of its threads are gone."""
+    with contextlib.suppress(OSError, IndexError):
+        letter = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        if letter != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1:
+            return letter
+    return None
+
+
+def send(pids, number):
+    """Returns those that were there to receive it."""
+    reached = []
+    for pid in filter(state, pids):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+            reached.append(pid)
+    return reached
+
+
+def kill(pids):
+    reached = send(pids, signal.SIGKILL)
+    observe(lambda: not any(map(state, reached)), "a process outlived SIGKILL", seconds=60)
+    return reached
+
+
+@contextlib.contextmanager
+def frozen(pids):
+    reached = send(pids, signal.SIGSTOP)
+    try:
+        if not reached:
+            raise Missed("there was no process to freeze")
+        observe(lambda: all(state(pid) in ("T", None) for pid in reached), "a process did not stop")
+        yield reached
+    finally:
+        send(reached, signal.SIGCONT)
+
+
+def _mentioning(pids, file, text):
+    found = []
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            if text.encode() in Path(f"/proc/{pid}/{file}").read_bytes():
+                found.append(pid)
+    return found
+
+
+def with_variable(assignment):
+    return _mentioning([int(name) for name in os.listdir("/proc") if name.isdigit()], "environ", f"{assignment}\0")
+
+
+def running_class(pids, name):
+    return _mentioning(pids, "cmdline", name)
+
+
+def using_library(pids, name):
+    return _mentioning(pids, "maps", name)
