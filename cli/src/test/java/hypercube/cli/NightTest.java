@@ -51,6 +51,7 @@ class NightTest {
         terminal.json("load", "--append", "edges=edges");
         var resumed = terminal.run("night", "batch", "--out", "out", "--deadline", "06:00", "--json");
         assertEquals(terminal.read("out/night.json"), resumed.with(1).json());
+        assertTrue(terminal.has("out/night.html"));
         assertTrue(resumed.err().contains("analyst-0/bad failed:"), resumed.err());
         assertEquals(QUERIES, resumed.json().get("complete").asInt());
         assertFalse(terminal.has("out/analyst-0/bad"));

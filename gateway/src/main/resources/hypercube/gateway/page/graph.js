@@ -1,6 +1,7 @@
 // The join graph: a box for each atom, a circle for each variable, and a line where an atom holds a variable.
 
-const letter = index => String.fromCharCode(97 + index % 26) + (index < 26 ? "" : Math.floor(index / 26));
+/** Greek, since atoms are often called a, b and c. */
+const letter = index => "αβγδεζηθλμξπρστφχψω"[index % 19] + (index < 19 ? "" : Math.floor(index / 19));
 const variablesOf = block => [...new Set(block.atoms.flatMap(atom => atom.variables))];
 
 function joinGraph(block) {

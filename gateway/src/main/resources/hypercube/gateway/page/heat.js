@@ -10,7 +10,7 @@ const heatKey = () => key([...HEAT.map(([, colour, text]) => [colour, text]), [I
 function heatMap(title, load, idleWorkers, words) {
   const mean = load.total / Math.max(1, load.cells);
   const squares = load.peaks.length + Math.round(idleWorkers / load.group);
-  const columns = Math.max(8, Math.ceil(Math.sqrt(squares * 1.8)));
+  const columns = Math.max(14, Math.ceil(Math.sqrt(squares * 1.8)));
   const side = 360 / columns;
   const square = (index, fill, text) => svg("rect", {
     x: side * (index % columns), y: side * Math.floor(index / columns), width: 0.9 * side, height: 0.9 * side, fill,

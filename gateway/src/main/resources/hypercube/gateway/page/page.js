@@ -14,11 +14,11 @@ function headline() {
     html("div", { class: "columns tiles" },
       tile("Queries complete", `${exact(completions.length)} of ${exact(queries.length)}`,
         `${exact(failed)} failed, ${exact(queries.length - completions.length - failed)} to go`, failed ? "failed" : ""),
-      tile("Time", span(night.seconds), completions.length ? `half by ${rank(0.5)}, 95% by ${rank(0.95)}` : ""),
+      tile("Time", span(night.seconds), completions.length ? [`half by ${rank(0.5)}`, html("br"), `95% by ${rank(0.95)}`] : ""),
       deadline && tile(end > deadline ? "Late by" : "Time to spare", span(Math.abs(deadline - end) / 1000),
         `deadline ${clock(deadline)}`, end > deadline ? "failed" : "complete"),
       tile("Rows shuffled", rough(total("shuffled_rows")),
-        `${times(total("shuffled_rows"), total("estimated_rows"))} the estimate; ${rough(total("other_rows"))} by Spark`),
+        [`of ${rough(total("estimated_rows"))} estimated`, html("br"), `and ${rough(total("other_rows"))} outside the cube`]),
       tile("Recovery events", exact(events.length), `in ${exact(queries.filter(query => query.events.length).length)} queries`)));
 }
 
