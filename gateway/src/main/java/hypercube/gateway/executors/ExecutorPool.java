@@ -27,7 +27,7 @@ public final class ExecutorPool implements Workers {
     private static final Duration GAP = Duration.ofSeconds(1), SHARED_GAP = Duration.ofSeconds(10);
 
     /** A query waits for more executors until none has come for the first of these, and at most for the second. */
-    private static final Duration ARRIVALS = Duration.ofSeconds(3), GATHERING = Duration.ofSeconds(15);
+    private static final Duration ARRIVALS = Duration.ofMillis(1500), GATHERING = Duration.ofSeconds(15);
 
     /** To free executors, admission stops for this long; if a long query outlasts that, it goes on for as long. */
     private static final Duration DRAIN = Duration.ofSeconds(15);
@@ -130,7 +130,7 @@ public final class ExecutorPool implements Workers {
         settled = mine.held() >= Math.max(1, claim.share())
                 || lastIdle.olderThan(GATHERING)
                 || lastPromise.olderThan(GATHERING)
-                || lastArrival.after(lastPromise) && lastArrival.olderThan(ARRIVALS);
+                || lastArrival.after(lastIdle) && lastArrival.olderThan(ARRIVALS);
         if (claim.limit() != limit || lastAsked.olderThan(REMINDER)) {
             // A master that has just taken over has forgotten the limit.
             lastAsked.markIf(true);

@@ -44,7 +44,12 @@ final class Peers {
                                 HttpResponse.BodyHandlers.ofString())
                         .thenAccept(reply ->
                                 heard.put(address, new Heard(Json.read(reply.body(), Demand.class), System.nanoTime())))
-                        .whenComplete((done, failure) -> asked.remove(address)));
+                        .whenComplete((done, failure) -> {
+                            if (failure != null) {
+                                heard.remove(address);
+                            }
+                            asked.remove(address);
+                        }));
     }
 
     /** Those that have answered lately. */

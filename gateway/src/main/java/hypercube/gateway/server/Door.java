@@ -8,6 +8,8 @@ import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
+import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.connect.proto.FetchErrorDetailsRequest;
 import org.apache.spark.connect.proto.ReleaseSessionRequest;
 import org.apache.spark.connect.proto.UserContext;
@@ -47,13 +49,15 @@ record Door(Desk desk) implements ServerInterceptor {
         }
         return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
             private boolean refused;
+            private Message accepted;
 
             @Override
             @SuppressWarnings("unchecked")
             public void onMessage(Q request) {
                 try {
                     if (!refused) {
-                        super.onMessage((Q) letIn((Message) request, user));
+                        accepted = letIn((Message) request, user);
+                        super.onMessage((Q) accepted);
                     }
                 } catch (CodedException refusal) {
                     refused = true;
@@ -65,6 +69,14 @@ record Door(Desk desk) implements ServerInterceptor {
             public void onHalfClose() {
                 if (!refused) {
                     PlainQueries.during(super::onHalfClose);
+                }
+            }
+
+            @Override
+            public void onCancel() {
+                super.onCancel();
+                if (accepted instanceof ExecutePlanRequest execution) {
+                    abandon(execution);
                 }
             }
         };
@@ -83,7 +95,23 @@ record Door(Desk desk) implements ServerInterceptor {
         if (!(request instanceof ReleaseSessionRequest || request instanceof FetchErrorDetailsRequest)) {
             openSession(new SessionKey(name, sessionId), analyst);
         }
-        return own;
+        return own instanceof ExecutePlanRequest execution && !execution.hasOperationId()
+                ? execution.toBuilder()
+                        .setOperationId(UUID.randomUUID().toString())
+                        .build()
+                : own;
+    }
+
+    /** A client that cannot come back for its answer has gone for good, and its query goes with it. */
+    private static void abandon(ExecutePlanRequest execution) {
+        if (execution.getRequestOptionsList().stream()
+                .noneMatch(option -> option.getReattachOptions().getReattachable())) {
+            var key = new SessionKey(execution.getUserContext().getUserId(), execution.getSessionId());
+            SparkConnectService$.MODULE$
+                    .sessionManager()
+                    .getIsolatedSessionIfPresent(key)
+                    .foreach(session -> session.interruptOperation(execution.getOperationId()));
+        }
     }
 
     private void openSession(SessionKey key, Optional<User> analyst) {
