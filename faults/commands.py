@@ -96,8 +96,8 @@ def check(options):
 
 def ledger_(options):
     """Hold the ledger against the bytes that the kernel counts."""
-    with running_cluster(options) as (lab, traffic):
-        return ledger.agrees_with_kernel(lab, traffic)
+    with running_cluster(options) as (lab, _):
+        return ledger.agrees_with_kernel(lab)
 
 
 def selftest(_):

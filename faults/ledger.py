@@ -1,59 +1,62 @@
 """Holds the ledger against the bytes that the kernel saw leave the executors' shuffle port.
 
 The ledger counts every copy, and the wire only those between machines: with N machines, about (N - 1) / N of them. So
-the ledger of a query must never be below its wire, and it must rise with the wire when an executor dies and its cell
-is fetched again.
+the wire must agree with that share of the ledger, must not outgrow it when an executor dies and its cell is fetched
+again, and must be idle until the estimate is out.
 """
 
 import itertools
+import json
 import time
 
-from clients.connect import Connect, in_background
+import workload
+from clients.connect import Session, call, in_background
 from lab import processes
 from lab.system import observe
 
 SHUFFLE_PORT = 7210
-# Headers, requests, and where the mappers happened to run.
+# For headers and requests, and for where the mappers happened to run.
 TOLERANCE = 1.1
+IDLE_SHARE = 0.01
 ROUNDS = 3
 
 
-def measure(cluster, client, victim=None):
-    """Runs one query on the idle cluster. Returns its report, and the bytes on the wire."""
-    links = list(itertools.permutations(cluster.machines, 2))
-    with cluster.network.watching(links, f"tcp sport {SHUFFLE_PORT}") as total:
-        query = in_background(lambda: client.query("triangle"))
+def measure(cluster, spark, victim=None, after_bytes=0):
+    """Runs one query on the idle cluster. Returns its report, the bytes on the wire, and those before its estimate."""
+    executors = cluster.executors(victim) if victim else []
+    name, early = f"ledger-{time.time_ns()}", 0
+    with cluster.network.watching(
+        list(itertools.permutations(cluster.machines, 2)), f"tcp sport {SHUFFLE_PORT}"
+    ) as total:
+        query = in_background(lambda: call(spark, "run", sql=workload.sql("triangle"), id=name))
+        while not query.done():
+            so_far = total("bytes")
+            if call(spark, "status", id=name)[0].estimate:
+                break
+            early = so_far
         if victim:
-            executors = cluster.executors(victim)
-            observe(lambda: any(one.phase == "joining" for one in client.recorder.in_flight()), "no join", seconds=60)
-            time.sleep(0.3)
+            observe(lambda: total("bytes") >= after_bytes, "the cells were not fetched", 60)
             processes.kill(executors)
-        request = query.result()
-        if not request.complete:
-            raise RuntimeError(f"{request} failed: {request.reply}")
-        return request.reply["report"], total("bytes")
+        return json.loads(query.result()[0].report), total("bytes"), early
 
 
-def agrees_with_kernel(cluster, traffic):
+def agrees_with_kernel(cluster):
     if "network" not in cluster.abilities:
         raise RuntimeError("counting bytes needs root, network namespaces and nftables")
-    client = Connect(traffic.recorder, cluster.gateways(), seed=0, straying=0)
+    spark = Session(cluster.gateways()[0])
     remote_share = 1 - 1 / len(cluster.machines)
-    measure(cluster, client)
     agreed = []
-    print(f"{'':16}{'rows / estimate':>16}{'ledger bytes':>16}{'wire bytes':>16}{'wire / ledger':>16}")
+    print(f"{'':16} rows/estimate  ledger bytes    wire bytes   wire/ledger  before estimate")
     for victim in [None, max(cluster.machines)] * ROUNDS:
-        report, wire = measure(cluster, client, victim)
+        observe(lambda: all(map(cluster.executors, cluster.machines)), "a machine has no executor", 120)
+        _, calm_wire, _ = measure(cluster, spark)
+        report, wire, early = measure(cluster, spark, victim, after_bytes=0.75 * calm_wire)
         rows, counted = report["shuffled_rows"] / report["estimated_rows"], report["shuffled_bytes"]
         print(
-            f"{'executor killed' if victim else 'no fault':16}{rows:16.2f}{counted:16}{wire:16}{wire / counted:16.2f}"
+            f"{'executor killed' if victim else 'no fault':16}{rows:14.2f}{counted:14}{wire:14}{wire / counted:14.2f}{early:17}"
         )
-        agreed.append(
-            wire <= TOLERANCE * remote_share * counted and (victim or wire >= remote_share * counted / TOLERANCE)
-        )
-        cluster.wait_until_whole()
-        observe(
-            lambda: client.query("count").complete and all(map(cluster.executors, cluster.machines)), "no executor", 60
-        )
-    print(f"{sum(map(bool, agreed))} passed, {sum(not one for one in agreed)} failed")
+        # A dead executor's fetches count in full, so after a kill the ledger may be well above the wire.
+        lowest = 0 if victim else remote_share / TOLERANCE
+        agreed.append(lowest <= wire / counted <= remote_share * TOLERANCE and early <= IDLE_SHARE * counted)
+    print(f"{agreed.count(True)} passed, {agreed.count(False)} failed")
     return all(agreed)
