@@ -20,7 +20,7 @@ final class Watch private[spark] (onEstimate: Consumer[Estimate], onClose: () =>
     new Report(estimate, followed.flatMap(_.report).asJava, otherRows)
   }
 
-  /** "surveying", "shuffling" or "joining". */
+  /** "surveying", "packing" or "joining". Rows move only in the last, after the estimate. */
   def phase(): String = synchronized(rounds).lastOption.fold("surveying")(_.phase)
 
   /** From 0 to 1, and never backwards. */

@@ -34,10 +34,11 @@ public final class Estimates {
         Map<String, Integer> shares = new LinkedHashMap<>();
         query.variables().forEach(variable -> shares.put(variable, 1));
         var notes = List.of("An input has no rows that can join, so nothing is shuffled.");
-        return estimate(1, shares, new double[query.size()], new long[0], notes);
+        return estimate(0, shares, new double[query.size()], new long[1], notes);
     }
 
-    public BlockEstimate of(Plan plan, TileTotals totals, long[] cellRows) {
+    /** @param announced the cells' rows, and any reserve for a loss */
+    public BlockEstimate of(Plan plan, TileTotals totals, long[] cellRows, long announced) {
         long[] tileRows = totals.rows().values();
         long[] shipped = new long[tileRows.length];
         plan.grid().cells().stream()
@@ -57,7 +58,12 @@ public final class Estimates {
         if (plan.piecewise()) {
             notes.add("A cell is too large for memory, and is joined piece by piece from its executor's disk.");
         }
-        return estimate(cellRows.length, plan.shares(), copies, cellRows, notes);
+        long reserve = announced - Arrays.stream(cellRows).sum();
+        if (reserve > 0) {
+            notes.add("One executor will hold over half of the rows, so the estimate has %,d in reserve for losing it."
+                    .formatted(reserve));
+        }
+        return estimate(announced, plan.shares(), copies, cellRows, notes);
     }
 
     private List<String> filterNotes() {
@@ -78,7 +84,8 @@ public final class Estimates {
     }
 
     private BlockEstimate estimate(
-            int cells, Map<String, Integer> shares, double[] copies, long[] cellRows, List<String> notes) {
+            long rows, Map<String, Integer> shares, double[] copies, long[] cellRows, List<String> notes) {
+        int cells = cellRows.length;
         int workers = capacity.workers().orElse(cells);
         var sizes = new Facts(
                 query, Arrays.stream(statedRows).mapToObj(Profile::ofSize).toList());
@@ -90,7 +97,7 @@ public final class Estimates {
                 IntStream.range(0, query.size())
                         .mapToObj(atom -> describe(atom, copies[atom]))
                         .toList(),
-                Arrays.stream(cellRows).sum(),
+                rows,
                 Arrays.stream(cellRows).max().orElse(0),
                 Math.round(ShareSearch.best(
                                 sizes, textbook, capacity.workers().orElse(capacity.machines() * capacity.cores()))

@@ -107,7 +107,10 @@ final class Notes {
         }
         for (int slot = 0; slot < tally(sides.get(0)).slots().length && named < MAX_NAMED; slot++) {
             boolean weighed = buckets.bySlot().length == tally(sides.get(0)).slots().length;
-            if (weighed && buckets.bySlot()[slot] >= 0 && fraction(heaviest(sides, slot), slot) > 0.01) {
+            if (weighed
+                    && shares.rows() > COSTLY_ROWS / 10
+                    && buckets.bySlot()[slot] >= 0
+                    && fraction(heaviest(sides, slot), slot) > 0.01) {
                 notes.add(describe(sides, slot) + ": it fits one bucket, which gets fewer other values.");
                 named++;
             }
@@ -134,7 +137,9 @@ final class Notes {
 
     private double fraction(Cuts.Side side, int slot) {
         long rows = tally(side).slots()[slot];
-        return rows < 2 ? 0 : rows / facts.profile(atom(side)).rows();
+        return rows < 0.05 * shares.load()
+                ? 0
+                : rows / facts.profile(atom(side)).rows();
     }
 
     private Tally tally(Cuts.Side side) {
@@ -165,7 +170,7 @@ final class Notes {
                                     + " + INTERVAL 1 DAY after t1.ts < t2.ts < t3.ts, could ship up to %.0f times fewer rows.")
                             .formatted(shares.rows() / (2 * once)));
         }
-        if (shares.rows() > 4 * ordering.pairwiseRows()) {
+        if (shares.rows() > 10 * ordering.pairwiseRows()) {
             notes.add(
                     "Advice: one round suits this join badly. Pair by pair it may ship only %,.0f rows; try --pairwise."
                             .formatted(ordering.pairwiseRows()));

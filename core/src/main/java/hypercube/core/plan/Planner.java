@@ -26,6 +26,9 @@ public final class Planner {
     /** A cell with more of the rows than this could not be fetched again within the ledger's slack. */
     private static final double MOST_IN_ONE_CELL = 0.45;
 
+    /** A cell also keeps its packed blocks, and may be somewhat larger than planned. */
+    private static final double PACKED_AND_SPARE = 2;
+
     private static final double WORTH_SHARING_AFTER_LOSS_ROWS = 300_000;
 
     private final Query query;
@@ -68,6 +71,7 @@ public final class Planner {
                 ordering.best(shares),
                 namedShares(best),
                 workNanos(shares),
+                (long) cellBytes(shares),
                 !fits(shares),
                 new Notes(best, ordering).all());
     }
@@ -176,7 +180,8 @@ public final class Planner {
     private double cellBytes(Shares shares) {
         return shares.parties()
                 .mapToDouble(party -> shares.load(party)
-                        * (facts.rowBytes(shares.atoms(party)) + Index.ROW_BYTES * Math.min(3, shares.uses(party))))
+                        * (PACKED_AND_SPARE * facts.rowBytes(shares.atoms(party))
+                                + Index.ROW_BYTES * Math.min(3, Long.bitCount(shares.atoms(party)))))
                 .sum();
     }
 

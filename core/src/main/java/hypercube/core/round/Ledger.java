@@ -14,8 +14,12 @@ final class Ledger {
     private long rows;
     private long bytes;
 
-    Ledger(long estimate) {
-        this.estimate = estimate;
+    /**
+     * The estimate is the planned rows, unless one executor must hold over half of them. Then it includes a reserve, so
+     * that the promise also covers losing that executor.
+     */
+    Ledger(long plannedRows, long unavoidableExposure) {
+        this.estimate = Math.max(plannedRows, (long) Math.ceil((plannedRows + unavoidableExposure) / PROMISE));
         this.limit = (long) (PROMISE * estimate);
     }
 

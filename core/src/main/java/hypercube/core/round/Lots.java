@@ -7,12 +7,14 @@ import hypercube.core.shuffle.Manifest;
 import hypercube.core.shuffle.Slice;
 import hypercube.core.shuffle.TileTotals;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -42,7 +44,8 @@ final class Lots {
             }
             Lot lot = add(index, cell);
             cellRows[index] = lot.rows();
-            int count = Math.min(Parts.COUNT, (slicesPerCell - 1) / pieces.size() + 1);
+            // Each slice of a piece unpacks it again, so pieces are not sliced further.
+            int count = pieces.size() > 1 ? 1 : Math.min(Parts.COUNT, slicesPerCell);
             for (Cell piece : pieces) {
                 for (int at = 0; at < count; at++) {
                     var parts = new Parts(at * Parts.COUNT / count, (at + 1) * Parts.COUNT / count);
@@ -63,6 +66,13 @@ final class Lots {
 
     int slices() {
         return all.stream().mapToInt(lot -> lot.waiting.size()).sum();
+    }
+
+    /** The most rows that one of so many executors gets, if the lots are dealt out as evenly as they can be. */
+    long largestShare(int executors) {
+        var shares = new PriorityQueue<>(Collections.nCopies(executors, 0L));
+        unattended.forEach(lot -> shares.add(shares.remove() + lot.rows()));
+        return Collections.max(shares);
     }
 
     Set<Lot> unattended() {

@@ -43,6 +43,9 @@ public final class Placement {
 
         Set<String> executors();
 
+        /** False if the only executor is the driver itself. */
+        boolean outlivesAnExecutor();
+
         /** Those of the tasks that it no longer counts as running, and whose output it will therefore not take. */
         Set<Long> ended(Collection<Long> tasks);
 
@@ -96,7 +99,7 @@ public final class Placement {
     public Placement(Plan plan, TileTotals totals, int slicesPerCell, int slots, Cluster cluster) {
         this.cluster = cluster;
         this.lots = new Lots(plan, totals, slicesPerCell);
-        this.ledger = new Ledger(lots.owedRows());
+        this.ledger = new Ledger(lots.owedRows(), unavoidableExposure());
         this.cellMillis = new long[lots.cellRows().length];
         this.slices = lots.slices();
         this.unsealed = Math.max(1, Math.min(slots, slices));
@@ -104,11 +107,17 @@ public final class Placement {
         Arrays.setAll(seats, seat -> new Seat());
     }
 
+    /** With fewer than three executors, nothing keeps one of them from taking every cell. */
+    private long unavoidableExposure() {
+        int executors = cluster.executors().size();
+        return !cluster.outlivesAnExecutor() ? 0 : lots.largestShare(executors < 3 ? 1 : executors);
+    }
+
     public int seats() {
         return seats.length;
     }
 
-    /** Exact: what the cells fetch if nothing fails. */
+    /** What the cells fetch if nothing fails, exactly, and on a very small cluster a reserve. */
     public long estimatedRows() {
         return ledger.estimate();
     }

@@ -19,6 +19,9 @@ public final class Holding implements AutoCloseable {
     /** Packed blocks stay in memory only if there is also room to unpack them, which matters more. */
     private static final int UNPACKING_FACTOR = 5;
 
+    private static final long WAIT_MILLIS = 50;
+    private static final int MAX_WAITS = 4000;
+
     private final Manifest manifest;
     private final List<Cargo> cargo;
     private final Memory memory;
@@ -26,6 +29,7 @@ public final class Holding implements AutoCloseable {
     private final Map<Integer, List<Block>> tiles = new HashMap<>();
     private Map<List<Integer>, Unpacked> shared;
     private long sharedBytes;
+    private int waits;
 
     public Holding(Manifest manifest, List<Cargo> cargo, Memory memory, Supplier<Path> scratchFile) {
         this.manifest = manifest;
@@ -130,13 +134,20 @@ public final class Holding implements AutoCloseable {
         return byTile.values().stream().mapToLong(bytes -> bytes).sum();
     }
 
-    /** Where all threads keep what they unpack, if there is memory for these regions; otherwise null. */
-    synchronized Map<List<Integer>, Unpacked> shared(List<Region> regions) {
-        if (shared == null) {
-            long bytes = unpackedBytes(regions);
+    /**
+     * Where all threads keep what they unpack, if there is memory for these regions; otherwise null. It is worth
+     * waiting a while for other cells to finish, since without it every slice unpacks the cell for itself.
+     */
+    synchronized Map<List<Integer>, Unpacked> shared(List<Region> regions) throws InterruptedException {
+        long bytes = shared == null ? unpackedBytes(regions) : 0;
+        while (shared == null) {
             if (memory.tryReserve(bytes)) {
                 sharedBytes = bytes;
                 shared = new HashMap<>();
+            } else if (bytes + manifest.bytes() > memory.limit() || waits++ >= MAX_WAITS) {
+                break;
+            } else {
+                wait(WAIT_MILLIS);
             }
         }
         return shared;

@@ -2,11 +2,16 @@ package hypercube.core.shuffle;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The host's account of an executor's memory. Whoever is refused works from disk instead, and never waits. */
+/** The host's account of an executor's memory. It never blocks; whoever is refused can work from disk. */
 public interface Memory {
     boolean tryReserve(long bytes);
 
     void release(long bytes);
+
+    /** The most that could be reserved if nobody else held any. */
+    default long limit() {
+        return Long.MAX_VALUE;
+    }
 
     /** A part of this memory that never holds more than the limit. */
     default Memory capped(long limit) {
@@ -23,6 +28,11 @@ public interface Memory {
             public void release(long bytes) {
                 Memory.this.release(bytes);
                 held.addAndGet(-bytes);
+            }
+
+            @Override
+            public long limit() {
+                return Math.min(limit, Memory.this.limit());
             }
         };
     }

@@ -28,7 +28,7 @@ public final class SliceRun implements AutoCloseable {
     private Iterator<List<Unpacked>> inputs = Collections.emptyIterator();
     private long reserved;
 
-    public SliceRun(Holding holding, Slice slice, Join join) {
+    public SliceRun(Holding holding, Slice slice, Join join) throws InterruptedException {
         this.holding = holding;
         this.slice = slice;
         this.join = join;

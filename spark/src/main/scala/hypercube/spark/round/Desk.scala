@@ -1,7 +1,6 @@
 package hypercube.spark.round
 
 import java.lang.ref.{Cleaner, WeakReference}
-import java.util.concurrent.atomic.AtomicInteger
 
 import scala.collection.concurrent.TrieMap
 import scala.concurrent.Future
@@ -19,8 +18,7 @@ private[spark] final class Desk private (val context: SparkContext) extends Spar
   val scheduler = new Scheduler(context)
   private[round] val residents = new Residents(this)
 
-  /** Rounds that have begun and not yet joined their last slice. */
-  val running = new AtomicInteger
+  private[round] val traffic = new Traffic
 
   private val dispatchers = TrieMap.empty[Int, WeakReference[Dispatcher]]
   private val atEnd = TrieMap.empty[Long, List[Runnable]]

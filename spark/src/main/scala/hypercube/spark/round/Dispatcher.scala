@@ -15,7 +15,7 @@ import org.apache.spark.sql.hypercube.Scheduler
  * Answers the tasks of one round's join: what to do next, and where the map outputs are.
  *
  * @param errand the serialised map pass
- * @param joined is told when the last slice is done
+ * @param claimed is told of each request for work
  */
 private final class Dispatcher(
     placement: Placement,
@@ -23,7 +23,7 @@ private final class Dispatcher(
     mapped: Mapped,
     partitions: Array[Partition],
     errand: Array[Byte],
-    joined: Runnable) {
+    claimed: Runnable) {
   private var outputs = mapped.outputs.sortBy(_.server.executor).toArray
   private var version = 0
   private val lost = new BitSet
@@ -41,7 +41,7 @@ private final class Dispatcher(
       placement.claim(attempt, held.map(Int.box).toSet.asJava) match {
         case exhausted: Answer.Exhausted => refuse(exhausted.reason)
         case answer =>
-          if (placement.isFinished) joined.run()
+          claimed.run()
           answer
       }
     case Request.Failed(attempt, cause) =>

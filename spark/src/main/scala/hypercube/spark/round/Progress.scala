@@ -17,7 +17,7 @@ final class Progress(round: Int) {
 
   def phase: String = synchronized(current) match {
     case "survey" | "plan" => "surveying"
-    case "map" => "shuffling"
+    case "map" => "packing"
     case _ => "joining"
   }
 

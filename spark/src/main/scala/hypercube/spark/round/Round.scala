@@ -1,7 +1,5 @@
 package hypercube.spark.round
 
-import java.util.concurrent.atomic.AtomicBoolean
-
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
@@ -42,7 +40,8 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
 
   /** @param announce is called when the estimate is known, and may throw to refuse the query */
   def run(counted: Boolean, announce: () => Unit): RDD[InternalRow] = {
-    val ended = Round.running(desk, progress)
+    val ticket = desk.traffic.enter()
+    val ended: Runnable = () => if (ticket.leave()) progress.enter("done")
     try {
       val inputs = new Inputs(session, desk, id, block, tuning.share)
       val ready = prepare(inputs, MapPass(_, tuning.blockRows, rehearsal = false))
@@ -51,7 +50,12 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
         ended.run()
         desk.tellAll(Order.Drop(id))
         desk.context.parallelize(Seq.empty[InternalRow], 1)
-      }(join(inputs, _, counted, ended))
+      } { work =>
+        val cells = math.min(work.plan.grid.cells.size, work.placement.seats)
+        ticket.admit(work.plan.cellBytes * cells, desk.sites.values.map(Site.cellBytes).sum)
+        val claimed: Runnable = () => if (work.placement.isFinished) ended.run() else ticket.beginJoining()
+        join(inputs, work, counted, claimed, ended)
+      }
     } catch {
       case failure: Throwable =>
         ended.run()
@@ -77,15 +81,20 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
       val pass = mapping(plan.grid.routing)
       val mapped = inputs.run(pass).get
       val placement = place(plan, mapped, room)
-      progress.join(estimates.of(plan, mapped.totals, placement.cellRows), Some(placement))
+      progress.join(estimates.of(plan, mapped.totals, placement.cellRows, placement.estimatedRows), Some(placement))
       Some(new Ready(plan, pass, mapped, placement))
     }
   } finally inputs.release()
 
-  private def join(inputs: Inputs, ready: Ready, counted: Boolean, ended: Runnable): RDD[InternalRow] = {
+  private def join(
+      inputs: Inputs,
+      ready: Ready,
+      counted: Boolean,
+      claimed: Runnable,
+      ended: Runnable): RDD[InternalRow] = {
     val errand = Wire.write(inputs.errand(ready.pass))
     val dispatcher =
-      new Dispatcher(ready.placement, desk.scheduler, ready.mapped, inputs.scan.partitions, errand, ended)
+      new Dispatcher(ready.placement, desk.scheduler, ready.mapped, inputs.scan.partitions, errand, claimed)
     desk.open(id, dispatcher, ended)
     val joining = Joining(
       id,
@@ -107,8 +116,8 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
     val cores = math.max(1, desk.scheduler.slots / machines)
     // For given workers, the plan does not depend on what else happens to be running.
     val queries =
-      if (tuning.workers.isDefined) 1 else math.max(desk.running.get, if (tuning.share) Round.NightQueries else 1)
-    val memory = Site.cellBytes(desk.sites.values.minOption.getOrElse(1L << 30)) / Seq(cores, queries, 4).min
+      if (tuning.workers.isDefined) 1 else math.max(desk.traffic.size, if (tuning.share) Round.NightQueries else 1)
+    val memory = Site.cellBytes(desk.sites.values.minOption.getOrElse(1L << 30)) / Seq(cores, queries, 2).min
     new Capacity(tuning.workers.toJavaPrimitive, machines, cores, tuning.cellBytes.getOrElse(memory), queries)
   }
 
@@ -149,21 +158,11 @@ private object Round {
   private val TaskNanos = 15e6
   private val SlicesPerSeat = 6
 
-  /** Counts the round as running, until the result is first called. */
-  private def running(desk: Desk, progress: Progress): Runnable = {
-    val ended = new AtomicBoolean
-    desk.running.incrementAndGet()
-    () =>
-      if (!ended.getAndSet(true)) {
-        desk.running.decrementAndGet()
-        progress.enter("done")
-      }
-  }
-
   private final class Cluster(desk: Desk, lingers: Boolean) extends Placement.Cluster {
     override def millis: Long = System.nanoTime / 1000000 + Cluster.Epoch
     override def executors: java.util.Set[String] = desk.scheduler.executors.asJava
-    override def hasSlotsToSpare: Boolean = lingers && desk.running.get == 1
+    override def outlivesAnExecutor: Boolean = !desk.context.isLocal
+    override def hasSlotsToSpare: Boolean = lingers && desk.traffic.size == 1
     override def ended(tasks: java.util.Collection[java.lang.Long]): java.util.Set[java.lang.Long] =
       desk.scheduler.ended(tasks.asScala.map(Long.unbox)).map(Long.box).asJava
   }

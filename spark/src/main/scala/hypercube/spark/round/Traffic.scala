@@ -1,0 +1,51 @@
+package hypercube.spark.round
+
+import java.util.concurrent.TimeUnit
+
+import scala.collection.mutable
+
+/** The rounds that run on one driver. It lets a join begin only when its cells fit in memory beside the others'. */
+private final class Traffic {
+  private val rounds = mutable.Set.empty[Ticket]
+
+  def size: Int = synchronized(rounds.size)
+
+  def enter(): Ticket = synchronized {
+    val ticket = new Ticket
+    rounds += ticket
+    ticket
+  }
+
+  final class Ticket private[Traffic] {
+    private var heldBytes = 0L
+    private var admittedNanos = 0L
+    @volatile private var joining = false
+
+    /** Waits until `bytes` of `capacity` are free, or nothing else holds any. Small joins pass the large ones. */
+    def admit(bytes: Long, capacity: Long): Unit = Traffic.this.synchronized {
+      def taken = rounds.iterator.filter(_.counts).map(_.heldBytes).sum
+      while (bytes > capacity / Traffic.SmallFraction && taken > 0 && taken + bytes > capacity) {
+        Traffic.this.wait(Traffic.GraceMillis)
+      }
+      heldBytes = bytes
+      admittedNanos = System.nanoTime
+    }
+
+    def beginJoining(): Unit = joining = true
+
+    /** Returns whether this was the first call. */
+    def leave(): Boolean = Traffic.this.synchronized {
+      Traffic.this.notifyAll()
+      rounds.remove(this)
+    }
+
+    /** A join that is slow to start may be waiting for another block of its own query, which must not wait for it. */
+    private def counts: Boolean =
+      joining || System.nanoTime - admittedNanos < TimeUnit.MILLISECONDS.toNanos(Traffic.GraceMillis)
+  }
+}
+
+private object Traffic {
+  private val SmallFraction = 50
+  private val GraceMillis = 5000L
+}
