@@ -46,6 +46,10 @@ public record Failure(ErrorCode code, String message) {
         return new CodedException(code, message);
     }
 
+    public CodedException exception(Throwable cause) {
+        return new CodedException(code, message, cause);
+    }
+
     private static Optional<Failure> recognise(Throwable cause) {
         String text = cause.toString();
         if (LOST_GATEWAY.matcher(text).find()) {

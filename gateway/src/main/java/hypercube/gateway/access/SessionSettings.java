@@ -43,8 +43,12 @@ public final class SessionSettings {
 
     private SessionSettings() {}
 
+    public static boolean isChangeable(String key) {
+        return CHANGEABLE.contains(key);
+    }
+
     public static void checkRead(User user, String key) {
-        if (!CHANGEABLE.contains(key)
+        if (!isChangeable(key)
                 && !key.equals(ENGINE)
                 && READABLE_PREFIXES.stream().noneMatch(key::startsWith)) {
             throw user.forbidden("read the setting " + key);
@@ -52,7 +56,7 @@ public final class SessionSettings {
     }
 
     public static void checkSet(User user, String key, String value) {
-        if (!CHANGEABLE.contains(key) && !(key.equals(ENGINE) && value.equals("true"))) {
+        if (!isChangeable(key) && !(key.equals(ENGINE) && value.equals("true"))) {
             throw user.forbidden("change the setting " + key);
         }
     }

@@ -105,7 +105,7 @@ public final class Run {
             spark.cancelJobGroup(jobGroup, why.message());
         }
         end(Optional.of(why));
-        return why.exception();
+        return why.exception(thrown);
     }
 
     private static Optional<Instant> deadlineOf(SparkSession session) {

@@ -10,10 +10,15 @@ import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
 import hypercube.gateway.Disk;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.util.List;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
 
 /** The procedures that carry files between a client's machine and the cluster, which SQL alone connects. */
@@ -38,21 +43,36 @@ final class FileProcedures {
                     "Adds bytes to a file that is to be loaded.",
                     OPERATOR,
                     List.of(required("name", StringType), required("offset", LongType), required("bytes", BinaryType)),
-                    FileProcedures::upload),
+                    withNamedFile(FileProcedures::upload)),
             new Procedure(
                     "save",
                     "Replaces a small text file among the caller's results, atomically.",
                     ANALYST,
                     List.of(required("url", StringType), required("text", StringType)),
-                    FileProcedures::save),
+                    withNamedFile(FileProcedures::save)),
             new Procedure(
                     "recall",
                     "Gives a small text file among the caller's results, or NULL if there is none.",
                     ANALYST,
                     List.of(required("url", StringType)),
-                    FileProcedures::recall));
+                    withNamedFile(FileProcedures::recall)));
 
     private FileProcedures() {}
+
+    /** A name that the file system cannot take, or that is a folder's, is the caller's mistake. */
+    private static Procedure.Body withNamedFile(Procedure.Body body) {
+        return call -> {
+            try {
+                return body.answer(call);
+            } catch (FileNotFoundException
+                    | FileAlreadyExistsException
+                    | ParentNotDirectoryException
+                    | FileSystemException
+                    | IllegalArgumentException e) {
+                throw new CodedException(ErrorCode.BAD_OPTION, "That file cannot be used: " + e.getMessage(), e);
+            }
+        };
+    }
 
     private static Answer fetch(Call call) throws IOException {
         var spool = call.desk().spool();

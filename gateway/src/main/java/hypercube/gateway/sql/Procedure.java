@@ -3,6 +3,7 @@ package hypercube.gateway.sql;
 import hypercube.gateway.Failure;
 import hypercube.gateway.access.Role;
 import hypercube.gateway.query.Desk;
+import hypercube.store.error.CodedException;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -52,7 +53,7 @@ record Procedure(String name, String description, Role role, List<ProcedureParam
         try {
             return body.answer(call);
         } catch (Exception e) {
-            throw Failure.of(e).exception();
+            throw e instanceof CodedException coded ? coded : Failure.of(e).exception(e);
         }
     }
 

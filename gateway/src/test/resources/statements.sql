@@ -1,0 +1,22 @@
+CALL check('SELECT src FROM edges a JOIN edges b USING (src)')
+CALL run(sql => 'SELECT 1', out => 'a/b', id => 'x', analyst => 'y', announce => true)
+CALL show('VALUES (1)', 10)
+CALL status('x', 0)
+CALL report('x')
+CALL cancel('x', 'ann')
+CALL fetch('x', 0, 10)
+CALL release('x')
+CALL save('a/b.json', '{}')
+CALL recall('a/b.json')
+CALL pin(1, 'night', 2)
+CALL unpin('night')
+CALL upload('a/b.csv', 0, X'6162')
+CALL load(map('t', array('a', 'b')), true, 'k')
+CALL expire(3, 1)
+CALL add_user('bob', 'analyst', 2, 100)
+CALL limit_user('bob', 1, 5)
+CALL revoke_user('bob')
+EXPLAIN ANALYZE SELECT 1
+SET spark.hypercube.workers = 7
+CREATE TEMPORARY VIEW v AS WITH t AS (SELECT 1) FROM t
+SELECT * FROM rings(TABLE(edges), 'src', 'dst', 3, 4)
