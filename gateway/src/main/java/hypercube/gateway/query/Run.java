@@ -82,9 +82,7 @@ public final class Run {
         spark.setLocalProperty(Desk.CALLER, request.user().name());
         watch = Hypercube.watch(session, query::estimated);
         query.start(watch);
-        query.stopped()
-                .thenAccept(why -> spark.cancelJobGroupAndFutureJobs(
-                        jobGroup, why.exception().getMessage()));
+        cancelWhenStopped(query, spark, jobGroup);
     }
 
     public void succeed() {
@@ -111,6 +109,13 @@ public final class Run {
     private static Optional<Instant> deadlineOf(SparkSession session) {
         long epochMillis = NumberUtils.toLong(session.conf().get(SessionSettings.DEADLINE, ""));
         return epochMillis > 0 ? Optional.of(Instant.ofEpochMilli(epochMillis)) : Optional.empty();
+    }
+
+    /** Static, so that a query that is remembered keeps no session alive. */
+    private static void cancelWhenStopped(Query query, SparkContext spark, String jobGroup) {
+        query.stopped()
+                .thenAccept(why -> spark.cancelJobGroupAndFutureJobs(
+                        jobGroup, why.exception().getMessage()));
     }
 
     private int awaitTurn() throws InterruptedException {

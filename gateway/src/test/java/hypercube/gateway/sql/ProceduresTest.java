@@ -118,7 +118,7 @@ class ProceduresTest {
         Failure misspelt = failure("CALL check(:sql)", Map.of("sql", "SELECT\n scr FROM edges"));
         assertEquals(ErrorCode.BAD_SQL, misspelt.code());
         assertTrue(misspelt.message().matches(".*`src`.*line 2 pos 1"), misspelt.message());
-        assertTrue(failure("CALL check('SELEC 1')", Map.of()).message().contains("line 1, pos"));
+        assertTrue(failure("CALL check('SELEC 1')", Map.of()).message().contains("line 1 pos 0"));
         assertEquals(2, failure("CALL run('SET a=b')", Map.of()).exitCode());
         assertEquals(2, failure("CALL rnu('SELECT 1')", Map.of()).exitCode());
     }

@@ -59,6 +59,7 @@ public class StatementFuzzTest {
                         "--target_args=" + folder,
                         "--instrumentation_includes=hypercube.**",
                         "--custom_hook_includes=hypercube.**",
+                        "--disabled_hooks=com.code_intelligence.jazzer.sanitizers.RegexRoadblocks",
                         "--reproducer_path=target",
                         "-artifact_prefix=target/",
                         "-max_len=200",
