@@ -14,19 +14,23 @@ import java.util.OptionalDouble;
 /**
  * Which query starts next, and how much of the work is done.
  *
- * <p>Analysts take turns, so nobody's second query starts before everybody's first. Within a turn the longest goes
- * first, so that the night does not end waiting on one query. How long a query takes is learnt as the night goes,
- * from others of its {@link Shape}; a shape that has never run might be the longest of all, so it is tried at once.
+ * <p>Most lanes take the longest query first, so that the night does not end waiting on one. A third of them are an
+ * express line for quick queries, which would otherwise all wait until the end. In both lines the analysts take turns.
+ *
+ * <p>How long a query takes is learnt as the night goes, from others of its {@link Shape}. A shape that has never run
+ * might be the longest of all, so it is tried at once.
  */
 final class Agenda {
+    private enum Line {
+        LONGEST_FIRST,
+        EXPRESS
+    }
+
+    private final int lanes;
     private final InstantSource clock;
     private final List<Item> waiting = new ArrayList<>();
     private final Map<String, Item> running = new HashMap<>();
     private final Experience overall = new Experience();
-
-    private static final class Analyst {
-        int started;
-    }
 
     private static final class Experience {
         Instant firstStart;
@@ -37,46 +41,46 @@ final class Agenda {
             finished++;
             seconds += took;
         }
+
+        double mean() {
+            return seconds / finished;
+        }
     }
 
     private static final class Item {
         final Task task;
-        final Analyst analyst;
         final Experience shape;
+        /** How many turns the analyst has had in each line; shared by all of the analyst's items. */
+        final Map<Line, Integer> turns;
+
+        Line line;
         Instant start;
 
-        Item(Task task, Analyst analyst, Experience shape) {
+        Item(Task task, Experience shape, Map<Line, Integer> turns) {
             this.task = task;
-            this.analyst = analyst;
             this.shape = shape;
+            this.turns = turns;
         }
     }
 
-    Agenda(List<Task> tasks, InstantSource clock) {
+    Agenda(List<Task> tasks, int lanes, InstantSource clock) {
+        this.lanes = lanes;
         this.clock = clock;
-        var analysts = new HashMap<String, Analyst>();
         var shapes = new HashMap<Shape, Experience>();
+        var turns = new HashMap<String, Map<Line, Integer>>();
         for (Task task : tasks) {
             waiting.add(new Item(
                     task,
-                    analysts.computeIfAbsent(task.analyst(), name -> new Analyst()),
-                    shapes.computeIfAbsent(Shape.of(task.sql()), shape -> new Experience())));
+                    shapes.computeIfAbsent(Shape.of(task.sql()), shape -> new Experience()),
+                    turns.computeIfAbsent(task.analyst(), analyst -> new HashMap<>())));
         }
     }
 
     synchronized Optional<Task> start() {
         var now = clock.instant();
-        var next = waiting.stream()
-                .min(Comparator.<Item>comparingInt(item -> item.analyst.started)
-                        .thenComparingDouble(item -> -suspectedSeconds(item.shape, now)));
-        next.ifPresent(item -> {
-            waiting.remove(item);
-            running.put(item.task.name(), item);
-            item.start = now;
-            item.analyst.started++;
-            item.shape.firstStart = item.shape.firstStart == null ? now : item.shape.firstStart;
-        });
-        return next.map(item -> item.task);
+        return quickest()
+                .map(item -> begin(item, Line.EXPRESS, now))
+                .or(() -> longest(now).map(item -> begin(item, Line.LONGEST_FIRST, now)));
     }
 
     synchronized void finish(Task task) {
@@ -93,30 +97,70 @@ final class Agenda {
         }
         var now = clock.instant();
         double spent = overall.seconds;
-        double needed = waiting.stream()
-                .mapToDouble(item -> expectedSeconds(item.shape, now))
-                .sum();
+        double needed = waitingSeconds(now);
         for (Item item : running.values()) {
             double soFar = secondsBetween(item.start, now);
             spent += soFar;
+            // One that is overdue is not done yet, so it needs more.
             needed += Math.max(expectedSeconds(item.shape, now) - soFar, soFar / 4);
         }
         return OptionalDouble.of(needed == 0 ? 1 : spent / (spent + needed));
     }
 
-    private static double suspectedSeconds(Experience shape, Instant now) {
-        if (shape.finished > 0) {
-            return shape.seconds / shape.finished;
-        }
-        return shape.firstStart == null ? Double.POSITIVE_INFINITY : secondsBetween(shape.firstStart, now);
+    /** Empty if the express line is full, or no query is known to be quicker than most. */
+    private Optional<Item> quickest() {
+        long express = running.values().stream()
+                .filter(item -> item.line == Line.EXPRESS)
+                .count();
+        return express >= lanes / 3
+                ? Optional.empty()
+                : waiting.stream()
+                        .filter(item -> item.shape.finished > 0 && item.shape.mean() < overall.mean())
+                        .min(inTurn(Line.EXPRESS).thenComparingDouble(item -> item.shape.mean()));
+    }
+
+    /** A query that would outlast the others if it waited for its turn does not wait. */
+    private Optional<Item> longest(Instant now) {
+        Comparator<Item> longestFirst = Comparator.comparingDouble(item -> -suspectedSeconds(item.shape, now));
+        return waiting.stream()
+                .filter(item -> item.shape.finished > 0)
+                .min(longestFirst)
+                .filter(item -> 2 * item.shape.mean() > waitingSeconds(now) / lanes)
+                .or(() -> waiting.stream().min(inTurn(Line.LONGEST_FIRST).thenComparing(longestFirst)));
+    }
+
+    private static Comparator<Item> inTurn(Line line) {
+        return Comparator.comparingInt(item -> item.turns.getOrDefault(line, 0));
+    }
+
+    private Task begin(Item item, Line line, Instant now) {
+        waiting.remove(item);
+        running.put(item.task.name(), item);
+        item.line = line;
+        item.start = now;
+        item.turns.merge(line, 1, Integer::sum);
+        item.shape.firstStart = item.shape.firstStart == null ? now : item.shape.firstStart;
+        return item.task;
+    }
+
+    private double waitingSeconds(Instant now) {
+        return waiting.stream()
+                .mapToDouble(item -> expectedSeconds(item.shape, now))
+                .sum();
     }
 
     private double expectedSeconds(Experience shape, Instant now) {
-        double typical = overall.seconds / overall.finished;
         if (shape.firstStart == null) {
-            return typical;
+            return overall.mean();
         }
-        return shape.finished > 0 ? suspectedSeconds(shape, now) : Math.max(typical, suspectedSeconds(shape, now));
+        return shape.finished > 0 ? shape.mean() : Math.max(overall.mean(), suspectedSeconds(shape, now));
+    }
+
+    private static double suspectedSeconds(Experience shape, Instant now) {
+        if (shape.finished > 0) {
+            return shape.mean();
+        }
+        return shape.firstStart == null ? Double.POSITIVE_INFINITY : secondsBetween(shape.firstStart, now);
     }
 
     private static double secondsBetween(Instant from, Instant to) {

@@ -70,7 +70,7 @@ public final class Night {
             var tasks = check(runner, lanes);
             progress.note("Version %d: %,d of %,d queries to run, %d at once."
                     .formatted(version, tasks.size(), batch.size(), lanes.size()));
-            var agenda = new Agenda(tasks, InstantSource.system());
+            var agenda = new Agenda(tasks, lanes.size(), InstantSource.system());
             follow(Background.run(() -> work(agenda, runner, lanes)), agenda, logbook, folder);
 
             var summary = logbook.atTheEnd(runner.halt());

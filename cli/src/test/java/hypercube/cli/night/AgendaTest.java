@@ -14,7 +14,7 @@ class AgendaTest {
 
     @Test
     void anAnalystWithManyQueriesWaitsForTheOthersTurns() {
-        var agenda = agendaOf("greedy/a 1", "greedy/a 2", "greedy/a 3", "modest/a 4", "shy/a 5");
+        var agenda = agendaOf(1, "greedy/a 1", "greedy/a 2", "greedy/a 3", "modest/a 4", "shy/a 5");
         var analysts =
                 Stream.generate(() -> agenda.start().orElseThrow().analyst()).limit(5);
         assertEquals(List.of("greedy", "modest", "shy", "greedy", "greedy"), analysts.toList());
@@ -23,7 +23,7 @@ class AgendaTest {
 
     @Test
     void eachShapeIsTriedOnceAndThenTheLongestGoesFirst() {
-        var agenda = agendaOf("x/quick 1", "x/quick 2", "x/slow 1", "x/slow 2");
+        var agenda = agendaOf(1, "x/quick 1", "x/quick 2", "x/slow 1", "x/slow 2");
         assertEquals("quick 1", runFor(1, agenda));
         assertEquals("slow 1", runFor(50, agenda));
         assertEquals("slow 2", runFor(50, agenda));
@@ -32,7 +32,7 @@ class AgendaTest {
 
     @Test
     void aShapeThatIsStillRunningCountsAsAtLeastThatLong() {
-        var agenda = agendaOf("x/slow 1", "x/quick 1", "x/quick 2", "x/slow 2");
+        var agenda = agendaOf(1, "x/slow 1", "x/quick 1", "x/quick 2", "x/slow 2");
         agenda.start();
         runFor(1, agenda);
         now = now.plusSeconds(10);
@@ -40,8 +40,24 @@ class AgendaTest {
     }
 
     @Test
+    void oneLaneInThreeIsKeptForQuickQueries() {
+        var agenda = agendaOf(3, "x/slow 1", "x/quick 1", "x/slow 2", "x/slow 3", "x/slow 4", "x/quick 2", "x/quick 3");
+        runFor(50, agenda);
+        runFor(1, agenda);
+        var next = Stream.generate(() -> agenda.start().orElseThrow().sql()).limit(3);
+        assertEquals(List.of("quick 2", "slow 2", "slow 3"), next.toList());
+    }
+
+    @Test
+    void aQueryThatWouldOutlastTheNightDoesNotWaitForItsTurn() {
+        var agenda = agendaOf(2, "x/slow 1", "x/slow 2", "y/quick 1", "z/quick 2");
+        assertEquals("slow 1", runFor(50, agenda));
+        assertEquals("slow 2", runFor(50, agenda));
+    }
+
+    @Test
     void progressWeighsQueriesByTheirTime() {
-        var agenda = agendaOf("x/slow 1", "x/quick 1", "x/slow 2");
+        var agenda = agendaOf(1, "x/slow 1", "x/quick 1", "x/slow 2");
         assertTrue(agenda.fractionDone().isEmpty());
         runFor(49, agenda);
         runFor(2, agenda);
@@ -59,9 +75,9 @@ class AgendaTest {
     }
 
     /** Each is "analyst/text". */
-    private Agenda agendaOf(String... queries) {
+    private Agenda agendaOf(int lanes, String... queries) {
         var tasks = Arrays.stream(queries).map(name -> new Task(name, name.split("/")[0], name.split("/")[1]));
-        return new Agenda(tasks.toList(), () -> now);
+        return new Agenda(tasks.toList(), lanes, () -> now);
     }
 
     private String runFor(int seconds, Agenda agenda) {
