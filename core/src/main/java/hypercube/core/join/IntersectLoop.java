@@ -13,6 +13,7 @@ final class IntersectLoop implements Loop {
     private final int[] positions;
 
     private final int[] ends;
+    private final Sieve sieve = new Sieve();
     private int proposer;
 
     IntersectLoop(Cursor[] cursors, int[] levels) {
@@ -24,20 +25,29 @@ final class IntersectLoop implements Loop {
 
     @Override
     public void open() {
-        proposer = 0;
+        int fewest = -1;
+        int runnerUp = -1;
         for (int i = 0; i < cursors.length; i++) {
             long range = cursors[i].ranges[levels[i]];
             positions[i] = Index.from(range);
             ends[i] = Index.to(range);
-            proposer = ends[i] - positions[i] < ends[proposer] - positions[proposer] ? i : proposer;
+            if (fewest < 0 || count(i) < count(fewest)) {
+                runnerUp = fewest;
+                fewest = i;
+            } else if (runnerUp < 0 || count(i) < count(runnerUp)) {
+                runnerUp = i;
+            }
         }
+        // When a second atom has not many more, running its values past those of the first beats any search.
+        boolean sifts = sieve.fill(keys(fewest), positions[fewest], ends[fewest], count(runnerUp));
+        proposer = sifts ? runnerUp : fewest;
     }
 
     @Override
     public boolean next() {
-        long[] proposals = cursors[proposer].index.lanes[levels[proposer]];
+        long[] proposals = keys(proposer);
         int end = ends[proposer];
-        for (int at = positions[proposer], next; at < end; at = next) {
+        for (int at = positions[proposer], next; (at = sieve.next(proposals, at, end)) < end; at = next) {
             next = Index.endOfRun(proposals, at, end);
             if (intersect(proposals[at])) {
                 cursors[proposer].ranges[levels[proposer] + 1] = Index.range(at, next);
@@ -46,6 +56,14 @@ final class IntersectLoop implements Loop {
             }
         }
         return false;
+    }
+
+    private int count(int i) {
+        return ends[i] - positions[i];
+    }
+
+    private long[] keys(int i) {
+        return cursors[i].index.lanes[levels[i]];
     }
 
     private boolean intersect(long value) {
@@ -61,7 +79,7 @@ final class IntersectLoop implements Loop {
         if (levels[i] == 0) {
             return cursors[i].index.lookUp(value);
         }
-        long[] keys = cursors[i].index.lanes[levels[i]];
+        long[] keys = keys(i);
         int at = positions[i] = Index.gallop(keys, positions[i], ends[i], value);
         return at < ends[i] && keys[at] == value ? Index.range(at, Index.endOfRun(keys, at, ends[i])) : 0;
     }

@@ -1,5 +1,6 @@
 package hypercube.core.plan;
 
+import hypercube.core.join.JoinOrder;
 import hypercube.core.query.Query;
 import hypercube.core.route.Buckets;
 import hypercube.core.survey.Tally;
@@ -28,11 +29,20 @@ final class Notes {
         this.ordering = ordering;
     }
 
-    List<String> all() {
+    List<String> all(JoinOrder order) {
         savings();
         IntStream.range(0, shares.shares().length).forEach(this::heavyValues);
+        notes.add(order.steps().stream().map(this::describe).collect(Collectors.joining(", ", "Each cell ", ".")));
         advice();
         return notes;
+    }
+
+    private String describe(JoinOrder.Step step) {
+        if (step instanceof JoinOrder.Scan scan) {
+            return "scans " + query.atom(scan.atom()).name()
+                    + (scan.seek() == null ? "" : " by " + scan.seek().name());
+        }
+        return "intersects " + query.variables().get(((JoinOrder.Intersect) step).variable());
     }
 
     private void savings() {

@@ -1,6 +1,7 @@
 package hypercube.core.plan;
 
 import hypercube.core.join.Index;
+import hypercube.core.join.JoinOrder;
 import hypercube.core.query.Query;
 import hypercube.core.survey.Profile;
 import java.util.ArrayList;
@@ -65,15 +66,16 @@ public final class Planner {
             }
         }
         Shares shares = best.shares();
+        JoinOrder order = ordering.best(shares);
         return new Plan(
                 query,
                 new Grid(best, refinement(shares)),
-                ordering.best(shares),
+                order,
                 namedShares(best),
                 workNanos(shares),
                 (long) cellBytes(shares),
                 !fits(shares),
-                new Notes(best, ordering).all());
+                new Notes(best, ordering).all(order));
     }
 
     private IntStream gridSizes() {

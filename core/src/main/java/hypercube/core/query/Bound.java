@@ -10,16 +10,20 @@ import java.io.Serializable;
 public record Bound(Measure low, Measure high, double factor, double offset, double slack) implements Serializable {
     private static final double ROUNDING = 1e-14;
 
+    /** {@code low < high}, for integers. It tells equal ones apart for as long as doubles can. */
+    public static Bound below(Measure low, Measure high) {
+        return new Bound(low, high, 1, -1, 1.2e-16);
+    }
+
     /** The most that {@code low} can be. */
     public double ceiling(double highValue) {
         double scaled = factor * highValue;
-        return scaled + offset + slack * Math.abs(scaled);
+        return scaled + (offset + slack * Math.abs(scaled));
     }
 
     /** The least that {@code high} can be. */
     public double floor(double lowValue) {
-        double scaled = (lowValue - offset) / factor;
-        return scaled - 2 * slack * Math.abs(scaled);
+        return (lowValue - (offset + slack * (1 + 2 * slack) * Math.abs(lowValue - offset))) / factor;
     }
 
     /** Chains this bound with one on its {@code high}. */

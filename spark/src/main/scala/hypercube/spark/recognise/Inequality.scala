@@ -9,8 +9,9 @@ import org.apache.spark.sql.types.{DecimalType, DoubleType}
  * What a condition implies: that `excess` is at most 0.
  *
  * @param divisor a column that must be positive for it to follow
+ * @param isPlainLess whether the condition is just `x < y` of two exact columns
  */
-private final case class Inequality(excess: Linear, divisor: Option[Attribute]) {
+private final case class Inequality(excess: Linear, divisor: Option[Attribute], isPlainLess: Boolean = false) {
   private val (rising, falling) = excess.terms.toSeq.partition(_._2.coefficient > 0)
   private val isSharp = excess.terms.values.forall(term => term.error < 1e-3 * term.coefficient.abs)
   private val room = excess.error - excess.constant
@@ -20,7 +21,8 @@ private final case class Inequality(excess: Linear, divisor: Option[Attribute]) 
     case (Seq((low, _)), Seq((high, _))) if isSharp => (low, high)
   }
 
-  def bound(low: Measure, high: Measure): Bound = {
+  def bound(low: Measure, high: Measure): Bound = if (isPlainLess) Bound.below(low, high)
+  else {
     val (x, y) = (rising.head._2, falling.head._2)
     // The low column's own error is a little slack between it and itself.
     val itself = new Bound(low, low, 1, 0, 2 * x.error / x.coefficient)
@@ -40,12 +42,17 @@ private object Inequality {
 
   /** Nothing, unless the condition is a comparison of sums. None of its columns is then null in any row that passes. */
   def of(condition: Expression): Seq[Inequality] = condition match {
-    case LessThan(left, right) => atMost(left, right)
+    case LessThan(left, right) => less(left, right)
     case LessThanOrEqual(left, right) => atMost(left, right)
-    case GreaterThan(left, right) => atMost(right, left)
+    case GreaterThan(left, right) => less(right, left)
     case GreaterThanOrEqual(left, right) => atMost(right, left)
     case EqualTo(left, right) => atMost(left, right) ++ atMost(right, left)
     case _ => Nil
+  }
+
+  private def less(left: Expression, right: Expression): Seq[Inequality] = {
+    val isPlain = Seq(left, right).forall(side => side.isInstanceOf[Attribute] && Words.areExact(side.dataType))
+    atMost(left, right).map(_.copy(isPlainLess = isPlain && left.dataType == right.dataType))
   }
 
   private def atMost(left: Expression, right: Expression): Seq[Inequality] = (unwrapped(left), unwrapped(right)) match {
