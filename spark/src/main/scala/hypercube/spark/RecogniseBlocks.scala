@@ -64,7 +64,13 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
                 child)
             }
       })
-      val dependent = inputs.exists(_.collectWithSubqueries { case _: CTERelationRef | _: DomainJoin => () }.nonEmpty)
+      val dependent = inputs.exists { input =>
+        val loops = input.collect { case loop: UnionLoop => loop.id }
+        input.collectWithSubqueries {
+          case _: CTERelationRef | _: DomainJoin => ()
+          case step: UnionLoopRef if !loops.contains(step.loopId) => ()
+        }.nonEmpty
+      }
       Option.when(!dependent && !root.containsPattern(TreePattern.OUTER_REFERENCE))(joins.copy(inputs = inputs))
     }
 

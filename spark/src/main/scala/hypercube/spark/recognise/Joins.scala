@@ -57,7 +57,8 @@ object Joins extends PredicateHelper {
       else if (isHinted(join)) "a hint asks for one of Spark's joins"
       else if (join.isStreaming) "it joins a stream"
       else if (of(join).inputs.size > Query.MAX_ATOMS) s"one round joins at most ${Query.MAX_ATOMS} tables"
-      else "an input depends on the rest of the query, as in a correlated subquery or a shared, non-deterministic WITH"
+      else
+        "an input depends on the rest of the query, as in a correlated subquery, a recursion or a shared, non-deterministic WITH"
     s"${describe(join)}: $reason"
   }
 
