@@ -16,10 +16,10 @@ final class BlockReader private (joins: Joins, output: Seq[Attribute]) {
   private val written = joins.inputs.map(Input.of)
   private val sources = written
     .foldLeft(Vector.empty[LogicalPlan]) { (bases, input) =>
-      if (bases.exists(_.sameResult(input.base))) bases else bases :+ input.base
+      if (bases.exists(input.reads)) bases else bases :+ input.base
     }
     .map(new SourceBuilder(_))
-  private val sourceOf = written.map(input => sources.indexWhere(_.base.sameResult(input.base)))
+  private val sourceOf = written.map(input => sources.indexWhere(source => input.reads(source.base)))
   private val inputs = atoms.map(atom => written(atom).rebased(source(atom).base))
 
   private val (spanning, local) = joins.conditions.partition(atomsOf(_).size > 1)
