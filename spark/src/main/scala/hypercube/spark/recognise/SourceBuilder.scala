@@ -64,7 +64,13 @@ private final class SourceBuilder(val base: LogicalPlan) {
         Words.literal(low, column.dataType).filter(_ => low > Long.MinValue).map(GreaterThanOrEqual(column, _)) ++
           Words.literal(high, column.dataType).filter(_ => high < Long.MaxValue).map(LessThanOrEqual(column, _))
       }
-      (conditions.filterNot(_.isInstanceOf[IsNotNull]) ++ bounds).reduceOption(And)
+      // A test for null skips little, and stays only where it may be guarding another condition.
+      val tests = conditions.filterNot(_.isInstanceOf[IsNotNull])
+      val guarded = conditions.filter {
+        case IsNotNull(value) => tests.exists(_.exists(_.semanticEquals(value)))
+        case _ => true
+      }
+      (guarded ++ bounds).reduceOption(And)
     }
     Option.when(each.forall(_.isDefined))(each.flatten.distinctBy(_.canonicalized).reduce(Or))
   }
