@@ -43,6 +43,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- One JVM for every eight cores. -->
+          <forkCount>0.125C</forkCount>
           <!-- What Spark needs in order to start executors in processes of their own. -->
           <environmentVariables>
             <SPARK_HOME>${project.build.directory}/spark-home</SPARK_HOME>

@@ -1,0 +1,53 @@
+package hypercube.spark;
+
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+
+/** The Spark that the tests of a JVM share, with the extension installed. */
+public final class LocalSpark {
+    public static final int CORES =
+            Integer.getInteger("cores", Math.min(8, Runtime.getRuntime().availableProcessors()));
+
+    private static SparkSession shared;
+
+    private LocalSpark() {}
+
+    /** A session with its own views and settings. */
+    public static synchronized SparkSession session() {
+        if (shared == null) shared = start("local[" + CORES + "]", Map.of());
+        return shared.newSession();
+    }
+
+    public static SparkSession session(Map<String, ?> settings) {
+        var session = session();
+        settings.forEach((name, value) -> session.conf().set(name, value.toString()));
+        return session;
+    }
+
+    /** A Spark of the caller's own, to be closed after use. The shared one stops, since a JVM has room for only one. */
+    static synchronized SparkSession start(String master, Map<String, Object> settings) {
+        if (shared != null) shared.stop();
+        shared = null;
+        return SparkSession.builder()
+                .master(master)
+                .config("spark.sql.extensions", HypercubeExtension.class.getName())
+                .config("spark.driver.host", "127.0.0.1")
+                .config("spark.ui.enabled", false)
+                .config("spark.ui.retainedJobs", 50)
+                .config("spark.ui.retainedStages", 50)
+                .config("spark.sql.ui.retainedExecutions", 50)
+                .config("spark.sql.ui.explainMode", "simple")
+                .config("spark.sql.artifact.isolation.enabled", false)
+                .config("spark.sql.shuffleExchange.maxThreadThreshold", 4 * CORES)
+                .config("spark.sql.resultQueryStage.maxThreadThreshold", 4 * CORES)
+                .config("spark.sql.session.timeZone", "UTC")
+                .config("spark.sql.datetime.java8API.enabled", true)
+                .config("spark.sql.shuffle.partitions", CORES)
+                .config(
+                        "spark.sql.warehouse.dir",
+                        Path.of("target/warehouse").toAbsolutePath().toString())
+                .config(settings)
+                .create();
+    }
+}

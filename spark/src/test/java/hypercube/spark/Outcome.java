@@ -1,0 +1,71 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.report.Report;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+
+/** A query's answer, and the engine's account of how it got it. */
+public record Outcome(Answer answer, Report report) {
+    public static Outcome of(SparkSession session, String sql) {
+        return of(session, () -> session.sql(sql));
+    }
+
+    public static Outcome of(SparkSession session, Supplier<Dataset<Row>> query) {
+        try (var watch = Hypercube.watch(session, estimate -> {})) {
+            return new Outcome(Answer.of(query.get()), watch.report());
+        }
+    }
+
+    /** What Spark's own joins answer. */
+    public static Answer pairwise(SparkSession session, String sql) {
+        session.conf().set("spark.hypercube.enabled", false);
+        try {
+            return Answer.of(session.sql(sql));
+        } finally {
+            session.conf().unset("spark.hypercube.enabled");
+        }
+    }
+
+    /** A number of the report, by its name in JSON. */
+    public double figure(String name) {
+        return ((Number) report.fields().get(name)).doubleValue();
+    }
+
+    public int rounds() {
+        return (int) figure("shuffle_rounds");
+    }
+
+    public List<String> fallbacks() {
+        return report.estimate().fallbacks();
+    }
+
+    /** Rows shuffled over rows estimated. */
+    public double accuracy() {
+        long estimated = report.estimate().rows();
+        return report.shuffledRows() == estimated ? 1 : (double) report.shuffledRows() / estimated;
+    }
+
+    /** What every block of inner joins is promised. */
+    public Outcome assertOneRound() {
+        var plan = report.estimate().text();
+        assertEquals(List.of(), fallbacks(), plan);
+        assertEquals(1, rounds(), plan);
+        assertTrue(keptEstimate(), () -> "%,d rows were shuffled after%n%s".formatted(report.shuffledRows(), plan));
+        return this;
+    }
+
+    public Outcome assertAnswer(Answer expected) {
+        assertTrue(answer.sorted().equals(expected.sorted()), () -> answer.against(expected));
+        return this;
+    }
+
+    public boolean keptEstimate() {
+        return accuracy() >= 0.9 && accuracy() <= 1.1;
+    }
+}

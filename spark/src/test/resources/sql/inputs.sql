@@ -1,0 +1,60 @@
+CREATE TEMP VIEW e AS SELECT id AS src, (id + 1) % 3 + id - id % 3 AS dst FROM range(0, 9, 1, 2);
+
+CREATE TEMP VIEW paths AS SELECT a.src, b.dst, a.src + b.src AS weight FROM e a JOIN e b ON b.src = a.dst;
+
+-- A view that joins is part of the block that uses it.
+SELECT count(*), sum(weight) FROM paths p JOIN e c ON c.src = p.dst AND c.dst = p.src;
+--> 9 | 72
+
+-- A union is one input.
+WITH both AS (SELECT src, dst FROM e UNION ALL SELECT dst, src FROM e)
+SELECT count(*) FROM both a JOIN both b ON b.src = a.dst JOIN both c ON c.src = b.dst AND c.dst = a.src;
+--> 18
+
+-- An aggregate shuffles for itself, which is no round of joining.
+SELECT sum(n) FROM (SELECT src % 2 AS k, count(*) AS n FROM e GROUP BY 1) g JOIN e ON e.dst = g.k;
+--> 9
+
+-- A block that needs another block's aggregate is a second round.
+SELECT sum(n) FROM (SELECT src % 2 AS k, count(*) AS n FROM paths GROUP BY 1) g JOIN e ON e.dst = g.k;
+--> 9
+--? rounds: 2
+
+-- Blocks side by side share a round.
+SELECT count(*) FROM (SELECT src FROM paths UNION ALL SELECT a.src FROM e a JOIN e b USING (dst));
+--> 18
+
+-- The same table with its columns swapped is not mistaken for itself.
+SELECT count(*) FROM e a JOIN (SELECT dst AS src, src AS dst FROM e) b ON b.src = a.dst AND b.dst = a.src;
+--> 9
+
+-- An exploded array is an input.
+SELECT sum(x) FROM (SELECT explode(sequence(src, src + 1)) AS x FROM e) JOIN e ON x = dst;
+--> 72
+
+-- A filter may wait for a scalar subquery.
+SELECT a.src FROM e a JOIN e b ON b.src = a.dst WHERE b.src = (SELECT max(dst) FROM e);
+--> 7
+
+-- So may a condition that spans tables.
+SELECT a.src FROM e a JOIN e b ON b.src = a.dst AND a.src + b.src > (SELECT max(dst) + 5 FROM e);
+--> 7
+--> 8
+
+-- An input that turns out to be empty empties the block.
+SELECT count(*) FROM e a JOIN e b ON b.src = a.dst JOIN e c ON c.src = b.dst WHERE c.dst * c.dst = 2;
+--> 0
+
+-- An input that gives no column still multiplies.
+SELECT sum(src) FROM e, range(4);
+--> 144
+
+-- A hint for one of Spark's joins is obeyed, and the rest is still a block.
+SELECT /*+ BROADCAST(c) */ count(*) FROM e a JOIN e b ON b.src = a.dst JOIN e c ON c.src = b.dst AND c.dst = a.src;
+--> 9
+--? left to Spark: 1
+--? plan: hint
+
+-- Both uses of a WITH see the same draws.
+WITH drawn AS (SELECT src, rand() AS r FROM e) SELECT count(*) FROM drawn a JOIN drawn b ON a.r = b.r;
+--> 9
