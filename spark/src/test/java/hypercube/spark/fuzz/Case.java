@@ -1,0 +1,58 @@
+package hypercube.spark.fuzz;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/** All that decides an answer: the tables, the settings and the query. */
+record Case(Database database, Map<String, String> settings, Query query) {
+    private static final String ANSI = "spark.sql.ansi.enabled";
+
+    static Case draw(Dice dice, Database database) {
+        return new Case(database, drawSettings(dice), Query.draw(dice, database));
+    }
+
+    /** Low thresholds make a few hundred rows split, spill and fill buffers as billions would. */
+    private static Map<String, String> drawSettings(Dice dice) {
+        var settings = new TreeMap<String, String>();
+        int workers = dice.chance(0.75) ? dice.between(2, 40) : dice.magnitude(1, 2000);
+        if (dice.chance(0.9)) settings.put("spark.hypercube.workers", "" + workers);
+        if (dice.chance(0.7)) settings.put("spark.hypercube.eager", "true");
+        if (dice.chance(0.5))
+            settings.put("spark.hypercube.cellMemory", "" + dice.magnitude(200, dice.pick(20_000, 1_000_000_000)));
+        if (dice.chance(0.6)) settings.put("spark.hypercube.blockRows", "" + dice.magnitude(1, 4096));
+        if (dice.chance(0.7)) settings.put("spark.hypercube.slices", "" + dice.magnitude(1, workers > 40 ? 2 : 16));
+        for (String means : new String[] {"skew", "prune", "fold", "bands"}) {
+            if (dice.chance(0.15)) settings.put("spark.hypercube." + means, "false");
+        }
+        if (dice.chance(0.4)) settings.put("spark.hypercube.share", "true");
+        if (dice.chance(0.15)) settings.put(ANSI, "false");
+        if (dice.chance(0.5)) settings.put("spark.sql.adaptive.enabled", "false");
+        if (dice.chance(0.3)) settings.put("spark.sql.autoBroadcastJoinThreshold", "-1");
+        // Compiling takes longer than running does on so few rows.
+        if (dice.chance(0.85)) {
+            settings.put("spark.sql.codegen.wholeStage", "false");
+            settings.put("spark.sql.codegen.factoryMode", "NO_CODEGEN");
+        }
+        return settings;
+    }
+
+    boolean wrapsOnOverflow() {
+        return settings.containsKey(ANSI);
+    }
+
+    Case withQuery(Query query) {
+        return new Case(database, settings, query);
+    }
+
+    /** Statements that anyone can paste into Spark. */
+    String script() {
+        var script = new StringBuilder();
+        for (Table table : database.tables()) {
+            if (!query.sql().contains(table.name())) continue;
+            script.append("-- held as %s in %d partitions\n".formatted(table.storage(), table.partitions()));
+            script.append("CREATE OR REPLACE TEMP VIEW %s AS %s;\n".formatted(table.name(), table.sql(Type::spark)));
+        }
+        settings.forEach((name, value) -> script.append("SET %s = %s;\n".formatted(name, value)));
+        return script.append(query.sql()).append(";\n").toString();
+    }
+}

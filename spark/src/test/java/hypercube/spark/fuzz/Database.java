@@ -1,0 +1,117 @@
+package hypercube.spark.fuzz;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A few random tables that can be joined in any way.
+ *
+ * @param keys the kind of columns a and b
+ * @param minorKeys the kind of column c, which has very few values
+ */
+record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tables) {
+    private static final double LARGEST_PAIRWISE_JOIN = 2e7;
+
+    private enum Skew {
+        NONE,
+        PERMUTATION,
+        POWER_LAW,
+        HUB_IN,
+        HUB_BOTH_WAYS,
+        HEAVY_PAIR
+    }
+
+    static Database draw(Dice dice) {
+        var minorKeys = dice.chance(0.3) ? Keys.BOOLEANS : Keys.draw(dice);
+        var kinds = new Database(Keys.draw(dice), minorKeys, Measure.draw(dice), Measure.draw(dice), List.of());
+        int rows = dice.magnitude(6, 400);
+        var skew = dice.pick(Skew.values());
+        int values = Math.max(2, skew == Skew.PERMUTATION ? rows / 4 : rows / dice.between(1, 6));
+        return kinds.withTables(IntStream.range(0, dice.between(1, 3))
+                .mapToObj(i -> {
+                    int size = i == 0 ? rows : dice.magnitude(1 + rows / 8, rows);
+                    return kinds.drawTable(dice, "r" + i, skew == Skew.PERMUTATION ? values : size, values, skew);
+                })
+                .toList());
+    }
+
+    Database withTables(List<Table> tables) {
+        return new Database(keys, minorKeys, x, y, tables);
+    }
+
+    Measure measure(String column) {
+        return column.equals("x") ? x : y;
+    }
+
+    boolean isExact(String column) {
+        int index = Table.COLUMNS.indexOf(column);
+        return tables.stream().allMatch(table -> table.types().get(index).exact());
+    }
+
+    int mostRows() {
+        return tables.stream().mapToInt(table -> table.rows().size()).max().orElseThrow();
+    }
+
+    /** How many atoms a connected join may have, if the oracles, which join pairs, are to finish soon. */
+    int mostAtoms() {
+        var counts = new HashMap<String, Integer>();
+        for (Table table : tables) {
+            for (var row : table.rows()) {
+                counts.merge(table.name() + " a " + row.get(1), 1, Integer::sum);
+                counts.merge(table.name() + " b " + row.get(2), 1, Integer::sum);
+            }
+        }
+        int fanOut = counts.values().stream().reduce(2, Math::max);
+        return 1 + (int) (Math.log(LARGEST_PAIRWISE_JOIN / mostRows()) / Math.log(fanOut));
+    }
+
+    private Table drawTable(Dice dice, String name, int size, int values, Skew skew) {
+        var keyType = dice.pick(keys.types());
+        var types = List.of(
+                Type.BIGINT,
+                keyType,
+                dice.chance(0.7) ? keyType : dice.pick(keys.types()),
+                dice.pick(minorKeys.types()),
+                dice.pick(x.types()),
+                dice.pick(y.types()),
+                Type.INT);
+        double nulls = dice.pick(0.0, 0.0, 0.03, 0.15);
+        double duplicates = dice.pick(0.0, 0.05, 0.25);
+        var rows = new ArrayList<List<String>>();
+        for (int id = 0; id < size; id++) {
+            if (id > 0 && skew != Skew.PERMUTATION && dice.chance(duplicates)) {
+                rows.add(dice.pick(rows));
+                continue;
+            }
+            int[] edge = drawEdge(dice, id, values, skew);
+            var row = Arrays.asList(
+                    String.valueOf(id),
+                    keys.value(edge[0]),
+                    keys.value(edge[1]),
+                    minorKeys.value(dice.between(0, 2)),
+                    x.drawValue(dice),
+                    y.drawValue(dice),
+                    String.valueOf(dice.between(0, 9)));
+            row.subList(1, row.size()).replaceAll(text -> dice.chance(nulls) ? null : text);
+            rows.add(row);
+        }
+        return new Table(name, types, rows, Storage.draw(dice), dice.pick(1, 1, 2, 3));
+    }
+
+    private static int[] drawEdge(Dice dice, int id, int values, Skew skew) {
+        int from = dice.between(0, values - 1);
+        int to = dice.between(0, values - 1);
+        boolean heavy = dice.chance(0.3);
+        return switch (skew) {
+            case NONE -> new int[] {from, to};
+            case PERMUTATION -> new int[] {id, heavy ? id : id ^ 1};
+            case POWER_LAW -> new int[] {dice.magnitude(1, values) - 1, dice.magnitude(1, values) - 1};
+            case HUB_IN -> new int[] {from, heavy ? 0 : to};
+            case HUB_BOTH_WAYS -> new int[] {dice.chance(0.2) ? 1 : from, heavy ? 1 : to};
+            case HEAVY_PAIR -> heavy ? new int[] {id % 2, 1 - id % 2} : new int[] {from, to};
+        };
+    }
+}

@@ -1,0 +1,113 @@
+package hypercube.spark.fuzz;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A block of inner joins, and what is asked of it.
+ *
+ * @param columns the select list: plain columns, then any aggregates
+ * @param around the query that reads the block, where {@code $} stands for it; its first column is called o0
+ */
+record Query(Join join, List<String> columns, Form form, String around) {
+    static final String ALONE = "$";
+    static final int LIMIT = 7;
+
+    enum Form {
+        LIST,
+        DISTINCT,
+        GROUPED,
+        ORDERED,
+        TOP,
+        /** Any {@link #LIMIT} rows will do. */
+        SOME
+    }
+
+    static Query draw(Dice dice, Database database) {
+        var joins = new Joins(dice, database);
+        var join = joins.draw();
+        var form = dice.chance(0.75) ? dice.pick(Form.LIST, Form.LIST, Form.GROUPED) : dice.pick(Form.values());
+        var names = Table.COLUMNS.stream()
+                .filter(name -> form == Form.LIST || form == Form.SOME || database.isExact(name))
+                .toList();
+        var columns = new ArrayList<String>();
+        for (int i = form == Form.GROUPED ? dice.between(0, 2) : dice.between(1, 6); i > 0; i--) {
+            columns.add(dice.pick(join.atoms()).alias() + "." + dice.pick(names));
+        }
+        for (int i = form == Form.GROUPED ? dice.between(1, 3) : 0; i > 0; i--) {
+            var atom = dice.pick(join.atoms()).alias();
+            var aggregate = dice.pick(
+                    "count(*)",
+                    "count(*)",
+                    "sum(#.id)",
+                    "sum(#.tag * t0.id)",
+                    "count($)",
+                    "min($)",
+                    "max($)",
+                    "count(DISTINCT $)");
+            columns.add(aggregate.replace("$", "#." + dice.pick(names)).replace("#", atom));
+        }
+        if (form != Form.LIST || dice.chance(0.8)) return new Query(join, columns, form, ALONE);
+        columns.add(0, dice.pick(join.atoms()).alias() + ".id");
+        return new Query(join, columns, form, around(dice).replace("#", joins.table()));
+    }
+
+    private static String around(Dice dice) {
+        var kind = dice.pick("LEFT", "RIGHT", "FULL");
+        var negated = dice.pick("", "NOT ");
+        return dice.pick(
+                "SELECT j.*, o.tag FROM ($) j " + kind + " JOIN # o ON o.id = j.o0 AND o.tag > 3",
+                "SELECT j.*, o.tag FROM # o " + kind + " JOIN ($) j ON o.id = j.o0 + 1",
+                "SELECT * FROM ($) j " + dice.pick("SEMI", "ANTI") + " JOIN # o ON o.id = j.o0 AND o.tag > 3",
+                "SELECT o.id FROM # o WHERE " + negated + "EXISTS (SELECT 1 FROM ($) j WHERE j.o0 = o.id)",
+                "SELECT o.id FROM # o WHERE o.tag " + negated + "IN (SELECT o0 FROM ($) j)",
+                "SELECT o.id FROM # o WHERE o.id < (SELECT count(*) FROM ($) j)",
+                "WITH j AS ($) SELECT * FROM j UNION ALL SELECT * FROM j WHERE o0 % 2 = 0");
+    }
+
+    String sql() {
+        return form == Form.SOME ? unlimitedSql() + " LIMIT " + LIMIT : unlimitedSql();
+    }
+
+    /** The query whose answer holds every row that this one may give. */
+    String unlimitedSql() {
+        var list = IntStream.range(0, columns.size())
+                .mapToObj(i -> columns.get(i) + " AS o" + i)
+                .collect(joining(", "));
+        var ending = switch (form) {
+            case GROUPED -> "\nGROUP BY ALL";
+            case ORDERED -> "\nORDER BY ALL";
+            case TOP -> "\nORDER BY ALL LIMIT " + LIMIT;
+            default -> "";
+        };
+        return around.replace(
+                "$", (form == Form.DISTINCT ? "SELECT DISTINCT " : "SELECT ") + list + "\n" + join.sql() + ending);
+    }
+
+    boolean isOrdered() {
+        return form == Form.ORDERED || form == Form.TOP;
+    }
+
+    /** Spark pushes a LIMIT into the sides of a bare product, and a semi or anti join into a block. Either ends a block early. */
+    int mostRounds() {
+        return join.rounds()
+                + (form == Form.SOME && join.isProduct() ? join.atoms().size() - 1 : 0)
+                + (around.matches(".*(SEMI|ANTI).*") ? 1 : 0);
+    }
+
+    /** Only an outer, semi or anti join around the block may be left to Spark. */
+    int mostFallbacks() {
+        return around.matches(".*(JOIN|EXISTS| IN ).*") ? 1 : 0;
+    }
+
+    Query withJoin(Join join) {
+        return new Query(join, columns, form, around);
+    }
+
+    Query withColumns(List<String> columns) {
+        return new Query(join, columns, form, around);
+    }
+}

@@ -1,0 +1,185 @@
+package hypercube.spark.fuzz;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.connector.catalog.SupportsRead;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.catalog.TableProvider;
+import org.apache.spark.sql.connector.expressions.Transform;
+import org.apache.spark.sql.connector.read.Batch;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.PartitionReader;
+import org.apache.spark.sql.connector.read.PartitionReaderFactory;
+import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.connector.read.ScanBuilder;
+import org.apache.spark.sql.connector.read.SupportsPushDownFilters;
+import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
+import org.apache.spark.sql.sources.EqualTo;
+import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.sources.IsNotNull;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+
+/**
+ * A data source in memory that behaves as a load version's tables do: a table names its snapshot, and a scan reads only
+ * some columns and skips some of the rows that its filters rule out. So two scans of one table may give different rows.
+ */
+public final class Snapshots implements TableProvider {
+    private static final String NAME = "hypercube.snapshot";
+    private static final Map<String, Snapshot> OPENING = new ConcurrentHashMap<>();
+
+    static Dataset<Row> hold(Dataset<Row> table, int partitions) {
+        var rows = List.of(table.queryExecution().executedPlan().executeCollect());
+        var snapshot = new Snapshot(UUID.randomUUID().toString(), table.schema(), rows, partitions);
+        OPENING.put(snapshot.name, snapshot);
+        try {
+            return table.sparkSession()
+                    .read()
+                    .format(Snapshots.class.getName())
+                    .option(NAME, snapshot.name)
+                    .load();
+        } finally {
+            OPENING.remove(snapshot.name);
+        }
+    }
+
+    @Override
+    public StructType inferSchema(CaseInsensitiveStringMap options) {
+        return OPENING.get(options.get(NAME)).schema;
+    }
+
+    @Override
+    public SupportsRead getTable(StructType schema, Transform[] partitioning, Map<String, String> options) {
+        return OPENING.get(options.get(NAME));
+    }
+
+    private record Snapshot(String name, StructType schema, List<InternalRow> rows, int partitions)
+            implements SupportsRead {
+        @Override
+        public Set<TableCapability> capabilities() {
+            return Set.of(TableCapability.BATCH_READ);
+        }
+
+        @Override
+        public Map<String, String> properties() {
+            return Map.of(NAME, name);
+        }
+
+        @Override
+        public ScanBuilder newScanBuilder(CaseInsensitiveStringMap options) {
+            return new Builder(this);
+        }
+
+        @Override
+        public String toString() {
+            return name;
+        }
+    }
+
+    private static final class Builder implements SupportsPushDownFilters, SupportsPushDownRequiredColumns {
+        private final Snapshot snapshot;
+        private StructType columns;
+        private Filter[] filters = {};
+
+        Builder(Snapshot snapshot) {
+            this.snapshot = snapshot;
+            this.columns = snapshot.schema;
+        }
+
+        @Override
+        public Filter[] pushFilters(Filter[] filters) {
+            return this.filters = filters;
+        }
+
+        @Override
+        public Filter[] pushedFilters() {
+            return filters;
+        }
+
+        @Override
+        public void pruneColumns(StructType required) {
+            columns = new StructType(
+                    Stream.of(required.fieldNames()).map(snapshot.schema::apply).toArray(StructField[]::new));
+        }
+
+        @Override
+        public Scan build() {
+            return new Reading(snapshot, columns, List.of(filters));
+        }
+    }
+
+    private record Reading(Snapshot snapshot, StructType readSchema, List<Filter> filters) implements Scan, Batch {
+        @Override
+        public Batch toBatch() {
+            return this;
+        }
+
+        @Override
+        public InputPartition[] planInputPartitions() {
+            var rows = snapshot.rows.stream()
+                    .filter(this::mayMatch)
+                    .map(this::project)
+                    .toList();
+            int parts = snapshot.partitions;
+            return IntStream.range(0, parts)
+                    .mapToObj(i ->
+                            new Part(List.copyOf(rows.subList(i * rows.size() / parts, (i + 1) * rows.size() / parts))))
+                    .toArray(InputPartition[]::new);
+        }
+
+        @Override
+        public PartitionReaderFactory createReaderFactory() {
+            return part -> new Reader(((Part) part).rows.iterator());
+        }
+
+        private boolean mayMatch(InternalRow row) {
+            return filters.stream()
+                    .allMatch(filter ->
+                            filter instanceof EqualTo equal && equal.attribute().equals("tag")
+                                    ? equal.value().equals(value(row, "tag"))
+                                    : !(filter instanceof IsNotNull known
+                                            && Table.COLUMNS.contains(known.attribute())
+                                            && value(row, known.attribute()) == null));
+        }
+
+        private InternalRow project(InternalRow row) {
+            return new GenericInternalRow(Stream.of(readSchema.fieldNames())
+                    .map(name -> value(row, name))
+                    .toArray());
+        }
+
+        private Object value(InternalRow row, String column) {
+            return row.get(
+                    snapshot.schema.fieldIndex(column),
+                    snapshot.schema.apply(column).dataType());
+        }
+    }
+
+    private record Part(List<InternalRow> rows) implements InputPartition {}
+
+    private record Reader(Iterator<InternalRow> rows) implements PartitionReader<InternalRow> {
+        @Override
+        public boolean next() {
+            return rows.hasNext();
+        }
+
+        @Override
+        public InternalRow get() {
+            return rows.next();
+        }
+
+        @Override
+        public void close() {}
+    }
+}
