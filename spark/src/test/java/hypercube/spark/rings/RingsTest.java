@@ -1,0 +1,160 @@
+package hypercube.spark.rings;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import hypercube.spark.LocalSpark;
+import hypercube.spark.Outcome;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.sql.AnalysisException;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The function gives the rings that a walk of every path finds, each in exactly one rotation. */
+@Tag("slow")
+class RingsTest {
+    private record Hop(int id, int src, int dst, int day, int amount) {
+        String sql() {
+            return "(%d, 'n%d', 'n%d', DATE '2026-01-01' + %d, %d.00)".formatted(id, src, dst, day, amount);
+        }
+    }
+
+    private static final Random RANDOM = new Random(1);
+
+    // Few accounts, days and amounts, so that parallel hops, loops, equal times and equal amounts are all common.
+    private static final List<Hop> HOPS = IntStream.range(0, 70)
+            .mapToObj(id ->
+                    new Hop(id, RANDOM.nextInt(9), RANDOM.nextInt(9), RANDOM.nextInt(12), 100 - 10 * RANDOM.nextInt(3)))
+            .toList();
+
+    private static SparkSession spark;
+
+    @BeforeAll
+    static void createTable() {
+        spark = LocalSpark.session(Map.of("spark.hypercube.workers", 7));
+        spark.sql("CREATE TEMP VIEW paid AS SELECT * FROM VALUES %s AS v(id, `from`, `pay ee`, day, amount)"
+                .formatted(String.join(", ", HOPS.stream().map(Hop::sql).toList())));
+    }
+
+    static Stream<Arguments> hunts() {
+        Predicate<List<Hop>> any = ring -> true;
+        var inOrder = eachLink((hop, next) -> next.day > hop.day);
+        var keepsMoney = eachLink((hop, next) -> next.amount <= hop.amount && next.amount * 10 >= hop.amount * 9);
+        Predicate<List<Hop>> withinFiveDays = ring -> {
+            var days = ring.stream().mapToInt(Hop::day).summaryStatistics();
+            return days.getMax() - days.getMin() <= 5;
+        };
+        var window = "time => 'day', window => INTERVAL 5 DAY";
+        var tolerance = "amount => 'amount', tolerance => 0.1";
+        return Stream.of(
+                arguments("NULL", 3, 3, any),
+                arguments("2, 5", 2, 5, any),
+                arguments("max_length => 2", 2, 2, any),
+                arguments("max_length => 5, time => 'day'", 3, 5, inOrder),
+                arguments("2, 4, " + window, 2, 4, inOrder.and(withinFiveDays)),
+                arguments("2, 4, ordered => false, " + window, 2, 4, withinFiveDays),
+                arguments("2, 4, " + tolerance, 2, 4, keepsMoney),
+                arguments("8, amount => 'amount', tolerance => 1e-1", 8, 8, keepsMoney),
+                arguments(
+                        "2, 4, " + window + ", " + tolerance,
+                        2,
+                        4,
+                        inOrder.and(withinFiveDays).and(keepsMoney)));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("hunts")
+    void findsWhatBruteForceFinds(String options, int shortest, int longest, Predicate<List<Hop>> qualifies) {
+        var expected = new HashSet<List<Hop>>();
+        for (Hop first : HOPS) {
+            walk(List.of(first), longest, ring -> ring.size() >= shortest && qualifies.test(ring), expected);
+        }
+        assertFalse(expected.isEmpty());
+
+        var found = new HashSet<List<Hop>>();
+        var sql = "SELECT length, accounts, hops.id FROM rings(TABLE(paid), 'from', 'pay ee', " + options + ")";
+        for (var row : spark.sql(sql).collectAsList()) {
+            var ring = row.<Integer>getList(2).stream().map(HOPS::get).toList();
+            assertTrue(qualifies.test(ring), "the rotation that is shown is one that qualifies");
+            assertEquals(ring.size(), row.getInt(0));
+            assertEquals(ring.stream().map(hop -> "n" + hop.src).toList(), row.getList(1));
+            assertTrue(found.add(fromLeastId(ring)), () -> "found twice: " + ring);
+        }
+        assertEquals(expected, found);
+    }
+
+    @Test
+    void runsAsOneCubeJoinForEachLength() {
+        var outcome = Outcome.of(spark, """
+                WITH large AS (SELECT * FROM paid WHERE amount > 80)
+                SELECT length, count(*) FROM rings(TABLE(large), 'from', 'pay ee', 3, 5) GROUP BY length""");
+        assertEquals(3, outcome.assertOneRound().report().blocks().size());
+    }
+
+    @Test
+    void takesAClientsParameters() {
+        var sql =
+                "SELECT * FROM rings(TABLE(SELECT * FROM paid), 'from', 'pay ee', :k, amount => 'amount', tolerance => %s)";
+        assertEquals(
+                spark.sql(sql.formatted("0.1"), Map.of("k", 3)).count(),
+                spark.sql(sql.formatted(":t"), Map.of("k", 3L, "t", 0.1)).count());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            'paid', 'from', 'pay ee'                                            | write TABLE(name)
+            TABLE(paid), 'from', 'to'                                           | no column 'to' among id, from
+            TABLE(paid), 'from'                                                 | dst
+            TABLE(paid), 'from', 'pay ee', 1                                    | from 2 to 16
+            TABLE(paid), 'from', 'pay ee', 3, 1000                              | from 2 to 16
+            TABLE(paid), 'from', 'pay ee', 5, 4                                 | below min_length
+            TABLE(paid), 'from', 'pay ee', window => INTERVAL 1 DAY             | name the column of times
+            TABLE(paid), 'from', 'pay ee', tolerance => 0.1                     | name the column that the tolerance
+            TABLE(paid), 'from', 'pay ee', amount => 'amount', tolerance => 5   | a fraction from 0 to 1
+            TABLE(paid), 'from', 'pay ee', tolerence => 0.1                     | `tolerance`
+            """)
+    void saysWhatIsWrongWithItsArguments(String arguments, String advice) {
+        var error = assertThrows(AnalysisException.class, () -> spark.sql("SELECT * FROM rings(" + arguments + ")"));
+        assertTrue(error.getMessage().contains(advice), error.getMessage());
+    }
+
+    private static void walk(List<Hop> path, int longest, Predicate<List<Hop>> qualifies, Set<List<Hop>> rings) {
+        int here = path.get(path.size() - 1).dst;
+        if (here == path.get(0).src && qualifies.test(path)) rings.add(fromLeastId(path));
+        if (path.size() == longest || path.stream().anyMatch(hop -> hop.src == here)) return;
+        for (Hop next : HOPS) {
+            if (next.src == here)
+                walk(Stream.concat(path.stream(), Stream.of(next)).toList(), longest, qualifies, rings);
+        }
+    }
+
+    private static List<Hop> fromLeastId(List<Hop> ring) {
+        var rotated = new ArrayList<>(ring);
+        var ids = ring.stream().map(Hop::id).toList();
+        Collections.rotate(rotated, -ids.indexOf(Collections.min(ids)));
+        return rotated;
+    }
+
+    private static Predicate<List<Hop>> eachLink(BiPredicate<Hop, Hop> holds) {
+        return ring -> IntStream.range(1, ring.size()).allMatch(i -> holds.test(ring.get(i - 1), ring.get(i)));
+    }
+}
