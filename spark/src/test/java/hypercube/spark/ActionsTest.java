@@ -1,0 +1,148 @@
+package hypercube.spark;
+
+import static org.apache.spark.sql.functions.col;
+import static org.apache.spark.sql.functions.expr;
+import static org.apache.spark.sql.functions.udf;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Named.named;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Spark reads a result's partitions twice, in part, one by one or all in one task. Each way gives every row once. */
+@Tag("slow")
+@Timeout(120)
+class ActionsTest {
+    private static final int ROWS = 3000;
+    private static final List<Long> EXPECTED = LongStream.range(0, ROWS).boxed().toList();
+
+    @TempDir
+    static Path folder;
+
+    private final SparkSession spark =
+            LocalSpark.session(Map.of("spark.hypercube.workers", 12, "spark.hypercube.slices", 4));
+
+    static Stream<Named<Function<Dataset<Row>, List<Row>>>> actions() {
+        return Stream.of(
+                action(
+                        "collect, four times",
+                        rows -> Stream.generate(rows::collectAsList)
+                                .skip(3)
+                                .findFirst()
+                                .orElseThrow()),
+                action(
+                        "a few rows, then all",
+                        rows -> rows.javaRDD().take(5).isEmpty()
+                                ? List.of()
+                                : rows.javaRDD().collect()),
+                action("take", rows -> rows.takeAsList(2 * ROWS)),
+                action("tail", rows -> List.of((Row[]) rows.tail(2 * ROWS))),
+                action(
+                        "offset",
+                        rows -> rows.union(rows.sparkSession().sql("SELECT -1L"))
+                                .orderBy("src")
+                                .offset(1)
+                                .collectAsList()),
+                action("one partition at a time", rows -> {
+                    var all = new ArrayList<Row>();
+                    rows.toLocalIterator().forEachRemaining(all::add);
+                    return all;
+                }),
+                action("all in one task", rows -> rows.coalesce(1).collectAsList()),
+                action(
+                        "zipWithIndex",
+                        rows -> rows.javaRDD().zipWithIndex().keys().collect()),
+                action(
+                        "a union with itself",
+                        rows -> rows.where("src % 2 = 0")
+                                .union(rows.where("src % 2 = 1"))
+                                .collectAsList()),
+                action(
+                        "a product by Spark",
+                        rows -> rows.crossJoin(
+                                        rows.sparkSession().range(0, 4, 1, 4).hint("shuffle_replicate_nl"))
+                                .where("id = src % 4 OR id > src + 9")
+                                .collectAsList()),
+                action(
+                        "an outer join that reads one side twice",
+                        rows -> rows.sparkSession()
+                                .range(2)
+                                .hint("broadcast")
+                                .join(rows, expr("id > src + 9"), "full")
+                                .where("src + coalesce(id, 0) >= 0 OR id > 9")
+                                .select("src")
+                                .collectAsList()),
+                action(
+                        "random splits",
+                        rows -> Stream.of(rows.randomSplit(new double[] {1, 1}, 7))
+                                .flatMap(part -> part.collectAsList().stream())
+                                .toList()),
+                action(
+                        "by ranges",
+                        rows -> rows.repartitionByRange(5, col("src")).collectAsList()),
+                action("a checkpoint", rows -> rows.localCheckpoint().collectAsList()),
+                action("a cache, read in part first", rows -> {
+                    try {
+                        rows.cache().first();
+                        return rows.select("src").collectAsList();
+                    } finally {
+                        rows.unpersist(true);
+                    }
+                }),
+                action("partitioned files", rows -> {
+                    rows.withColumn("part", expr("src % 3"))
+                            .write()
+                            .partitionBy("part")
+                            .parquet(folder + "/out");
+                    return rows.sparkSession().read().parquet(folder + "/out").collectAsList();
+                }));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("actions")
+    void givesEveryRowOnce(Function<Dataset<Row>, List<Row>> action) {
+        var triangles = spark.sql("""
+                WITH e AS (SELECT id AS src, id - id %% 3 + (id + 1) %% 3 AS dst FROM range(%d))
+                SELECT a.src FROM e a JOIN e b ON b.src = a.dst JOIN e c ON c.src = b.dst AND c.dst = a.src""".formatted(ROWS));
+        var found = action.apply(triangles).stream()
+                .map(row -> row.getLong(0))
+                .sorted()
+                .toList();
+        assertEquals(ROWS, found.size());
+        assertTrue(EXPECTED.equals(found));
+    }
+
+    @Test
+    void aFunctionIsNotCalledOnTheNullsThatAFilterKeepsFromIt() {
+        spark.udf().register("shout", udf((UDF1<String, String>) String::toUpperCase, DataTypes.StringType));
+        spark.sql("SELECT id, if(id = 1, 'ada', NULL) AS name FROM range(3)")
+                .localCheckpoint()
+                .createOrReplaceTempView("names");
+        Outcome.of(spark, """
+                SELECT count(*) FROM names a JOIN range(3) b ON a.id = b.id
+                WHERE name IS NOT NULL AND shout(name) = 'ADA'""").assertAnswer(new Answer(List.of("1"))).assertOneRound();
+    }
+
+    private static Named<Function<Dataset<Row>, List<Row>>> action(
+            String name, Function<Dataset<Row>, List<Row>> read) {
+        return named(name, read);
+    }
+}
