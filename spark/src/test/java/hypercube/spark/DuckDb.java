@@ -13,6 +13,7 @@ public final class DuckDb implements AutoCloseable {
     public DuckDb(int threads) throws SQLException {
         connection = DriverManager.getConnection("jdbc:duckdb:");
         execute("SET threads = %d; SET memory_limit = '4GB'; SET TimeZone = 'UTC'".formatted(threads));
+        execute("SET temp_directory = 'target/duckdb'");
         execute("SET default_null_order = 'nulls_first_on_asc_last_on_desc'");
     }
 
