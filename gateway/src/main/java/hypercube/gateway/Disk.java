@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileSystem;
@@ -20,6 +21,7 @@ import org.apache.spark.deploy.SparkHadoopUtil;
 
 /** The files that a gateway keeps beside the store's, on HDFS or a local disk. Works on executors too. */
 public final class Disk {
+    private static final int MAX_NAME_BYTES = 240;
     private static final Configuration HADOOP =
             SparkHadoopUtil.get().newConfiguration(SparkEnv.get().conf());
     private static final FileSystem LOCAL = new Local();
@@ -29,6 +31,13 @@ public final class Disk {
     public static FileSystem of(Path path) throws IOException {
         String scheme = path.toUri().getScheme();
         return scheme == null || scheme.equals("file") ? LOCAL : path.getFileSystem(HADOOP);
+    }
+
+    /** Whether file systems take each of the path's names, with room for what our drafts add to one. */
+    public static boolean canName(String path) {
+        return path.chars().noneMatch(Character::isISOControl)
+                && Stream.of(path.split("/"))
+                        .allMatch(name -> name.getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_BYTES);
     }
 
     /** Atomic, and fails if the target exists. Hadoop's plain rename would move the source into it instead. */

@@ -1,5 +1,6 @@
 package hypercube.gateway.access;
 
+import hypercube.gateway.Disk;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.regex.Pattern;
@@ -20,7 +21,7 @@ public record Places(Path results) {
         String url = relative ? home(user) + "/" + place : place;
         check(user, url);
         try {
-            if (!place.isBlank()) {
+            if (!place.isBlank() && Disk.canName(place)) {
                 return new Path(url);
             }
         } catch (IllegalArgumentException malformed) {

@@ -16,7 +16,7 @@ import org.apache.hadoop.fs.Path;
 /** Files on their way between a client's machine and the cluster: large results going out, and inputs coming in. */
 public record Spool(Path root) {
     private static final int CHUNK_BYTES = 8 << 20;
-    private static final Pattern NOT_PLAIN = Pattern.compile("/\\.{0,2}/|[:\\p{Cntrl}]");
+    private static final Pattern NOT_PLAIN = Pattern.compile("/\\.{0,2}/|:");
     private static final Duration KEPT = Duration.ofDays(1);
 
     /** A folder for one run's attempts, even if the query's id has been used before. */
@@ -49,7 +49,7 @@ public record Spool(Path root) {
 
     /** Begins a file at offset 0, and otherwise adds to its end. */
     public Path upload(String name, long offset, byte[] bytes) throws IOException {
-        if (NOT_PLAIN.matcher("/" + name + "/").find()) {
+        if (!Disk.canName(name) || NOT_PLAIN.matcher("/" + name + "/").find()) {
             throw new CodedException(
                     ErrorCode.BAD_OPTION, "An upload needs a plain relative name, not '" + name + "'.");
         }

@@ -35,7 +35,9 @@ final class ServerSettings {
     static SparkConf addTo(SparkConf conf) {
         TIME_OUTS.forEach(conf::setIfMissing);
         CONNECT.forEach(conf::setIfMissing);
-        return conf.setIfMissing("spark.log.level", "WARN")
+        // Spark would count an executor that has hung up as alive for 5 s, in the hope of hearing why it died.
+        return conf.setIfMissing("spark.standalone.executorRemoveDelayOnDisconnection", "200ms")
+                .setIfMissing("spark.log.level", "WARN")
                 .set("spark.connect.grpc.binding.address", "127.0.0.1")
                 .set("spark.connect.grpc.binding.port", "0")
                 .set("spark.connect.authenticate.token", UUID.randomUUID().toString());
