@@ -61,7 +61,7 @@ samples, and the catalog 6. **Loads do not sort.** A general store would also ha
 differ from query to query.
 
 What is kept costs nothing: each file's bounds, in Iceberg's manifest. Daily appends are in order of time anyway, and then a
-lone query of the newest day skips the other files. Before that, time order gained nothing at all (1.69 s against 1.62 s), which
+lone query of the newest day skips the other files. Before that, time order gained nothing at all (1.69 s against 1.60 s), which
 was a surprise: Spark does not push a filter on `TIMESTAMP_NTZ` into Parquet.
 
 Not tried: whether clustering by key lets a cell on a large cluster fetch from fewer mappers. One machine cannot show it.
