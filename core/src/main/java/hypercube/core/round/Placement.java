@@ -92,8 +92,11 @@ public final class Placement {
     private long startedMillis;
     private long reapedMillis;
     private long impatientMillis = Long.MAX_VALUE;
-    /** An attempt whose consumer stopped reading, as under a LIMIT that is met. Nothing more is needed while it stands. */
-    private Worker sufficient;
+    /**
+     * Attempts whose consumer stopped reading, as under a LIMIT that is met. Nothing more is needed while one stands, and
+     * each keeps its slices until its own output is asked for again.
+     */
+    private final Set<Worker> sufficient = new HashSet<>();
 
     /** @param slots how many tasks could usefully run at once */
     public Placement(Plan plan, TileTotals totals, int slicesPerCell, int slots, Cluster cluster) {
@@ -167,14 +170,14 @@ public final class Placement {
             return worker.duplicate ? dismiss(worker, new Answer.Decline()) : repeat(worker, seat, held);
         }
         if (seat.owner != null && seat.owner != worker) {
-            if (seat.owner != sufficient) {
+            if (!sufficient.contains(seat.owner)) {
                 worker.duplicate = true;
                 return seat.owner.attempt.task() == attempt.task() ? new Answer.Revoked() : waitAWhile();
             }
-            revoke(sufficient);
+            revoke(seat.owner);
         }
         seat.owner = worker;
-        return sufficient != null ? seal(worker, seat) : assign(worker, seat, held);
+        return sufficient.isEmpty() ? assign(worker, seat, held) : seal(worker, seat);
     }
 
     /** The attempt failed. Its executor keeps the lot that it was in. */
@@ -193,10 +196,8 @@ public final class Placement {
         Worker worker = workers.remove(attempt);
         if (worker != null) {
             finishSlice(worker);
-            if (seats[attempt.seat()].owner == worker && sufficient == null) {
-                sufficient = worker;
-            } else if (seats[attempt.seat()].owner == worker) {
-                revoke(worker);
+            if (seats[attempt.seat()].owner == worker) {
+                sufficient.add(worker);
             }
         }
     }
@@ -392,7 +393,7 @@ public final class Placement {
     /** Returns the lots that have slices waiting again. */
     private List<Lot> revoke(Worker worker) {
         revoked.add(worker.attempt);
-        sufficient = sufficient == worker ? null : sufficient;
+        sufficient.remove(worker);
         boolean owner = seats[worker.attempt.seat()].owner == worker;
         leave(worker);
         dismiss(worker, null);
