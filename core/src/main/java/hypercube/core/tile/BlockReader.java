@@ -6,16 +6,20 @@ import java.util.List;
 
 /** Unpacks the blocks that {@link BlockWriter} made. */
 public final class BlockReader {
+    private final BlockHeader header;
     private final byte[] in;
+    private final int end;
     private final int rows;
     private final int firstRow;
     private int at;
 
     private BlockReader(Block block, int firstRow) {
         ByteBuffer bytes = block.bytes().get();
+        this.header = block.header();
         this.in = bytes.array();
+        this.end = bytes.position() + header.length() - Long.BYTES;
         this.at = bytes.position() + BlockHeader.BYTES;
-        this.rows = block.header().rows();
+        this.rows = header.rows();
         this.firstRow = firstRow;
     }
 
@@ -55,9 +59,10 @@ public final class BlockReader {
                 for (int i = 0; i < columns.length; i++) {
                     if (reader.column(words[i], nulls[i])) {
                         heaped[i] = true;
-                        heapAt = reader.bytes(words[i], heap, heapAt);
+                        heapAt = reader.bytes(words[i], heap, heapAt, firstBytes[block + 1]);
                     }
                 }
+                reader.confirm(weights, heapAt - firstBytes[block]);
             } catch (IndexOutOfBoundsException overrun) {
                 throw new CorruptBlockException("A block does not hold what its header says: " + overrun.getMessage());
             }
@@ -86,9 +91,12 @@ public final class BlockReader {
         return (flags & BlockWriter.HAS_HEAP) != 0;
     }
 
-    private int bytes(long[] words, byte[] heap, int heapStart) {
+    private int bytes(long[] words, byte[] heap, int heapStart, int heapEnd) {
         int heapAt = heapStart;
         for (int row = firstRow; row < firstRow + rows; row++) {
+            if (words[row] < 0 || words[row] > heapEnd - heapAt) {
+                throw new CorruptBlockException("A block has a value of %d bytes: %s".formatted(words[row], header));
+            }
             int length = (int) words[row];
             words[row] = Column.locate(heapAt, length);
             heapAt += length;
@@ -96,6 +104,16 @@ public final class BlockReader {
         System.arraycopy(in, at, heap, heapStart, heapAt - heapStart);
         at += heapAt - heapStart;
         return heapAt;
+    }
+
+    /** A right checksum shows only that a block is as it was sealed, and not that it was read as it was meant. */
+    private void confirm(long[] weights, int heapBytes) {
+        long weight = weights == null
+                ? rows
+                : Arrays.stream(weights, firstRow, firstRow + rows).sum();
+        if (at != end || weight != header.weight() || heapBytes != header.heapBytes()) {
+            throw new CorruptBlockException("A block does not hold what its header says: " + header);
+        }
     }
 
     /** Skips the words if {@code words} is null. */
