@@ -3,6 +3,7 @@ package hypercube.core.round;
 import hypercube.core.shuffle.Manifest;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 
 /** Counts rows as their fetch is granted, since a dead executor reports nothing, and holds them against the estimate. */
 final class Ledger {
@@ -43,6 +44,11 @@ final class Ledger {
     /** What losing an executor would cost. */
     long exposure(String executor) {
         return byExecutor.getOrDefault(executor, 0L);
+    }
+
+    /** The executors that have fetched anything. */
+    Set<String> exposed() {
+        return byExecutor.keySet();
     }
 
     long largestExposure() {

@@ -17,6 +17,9 @@ final class Lot {
     /** An executor that holds its tiles although no attempt works there, or null. */
     String keeper;
 
+    /** Whether it was ever granted, so that fetching it draws on the slack. */
+    boolean fetched;
+
     long startedMillis;
     /** Of the slices that did not have to fetch. */
     long sliceMillis;

@@ -32,10 +32,14 @@ import java.util.Set;
 public final class Placement {
     private static final long REAP_EVERY_MILLIS = 50;
     private static final long PATIENCE_MILLIS = 20_000;
+    private static final long PATIENCE_WITH_HEIR_MILLIS = 600_000;
     private static final long WORTH_HELPING_MILLIS = 2_000;
     private static final long URGENT_MILLIS = 10_000;
     /** What help may add to the estimate unless it is urgent. */
     private static final double SPARE = 0.08;
+
+    /** Cells of at most half the rows can always be dealt to this many executors so that none has more than half. */
+    private static final int SAFE_EXECUTORS = 3;
 
     /** What the host knows. */
     public interface Cluster {
@@ -58,7 +62,16 @@ public final class Placement {
     private static final class Seat {
         Worker owner;
         List<Taken> sealed;
-        int sealedStage;
+
+        /** The attempt whose output stands, as far as is known here. */
+        Attempt sealer;
+
+        /** When its attempts began to decline, or 0. */
+        long decliningMillis;
+
+        boolean isFresh() {
+            return sealed == null && (owner == null || owner.taken.isEmpty());
+        }
     }
 
     private static final class Worker {
@@ -91,7 +104,9 @@ public final class Placement {
     private long usualFetchMillis;
     private long startedMillis;
     private long reapedMillis;
-    private long impatientMillis = Long.MAX_VALUE;
+
+    /** The executor that redoes all that was lost, when the slack is too small for several to fetch the same lots. */
+    private String heir;
     /**
      * Attempts whose consumer stopped reading, as under a LIMIT that is met. Nothing more is needed while one stands, and
      * each keeps its slices until its own output is asked for again.
@@ -158,12 +173,15 @@ public final class Placement {
     /** Finishes the attempt's slice, if it has one, and says what is next. {@code held} are its executor's lots. */
     public synchronized Answer claim(Attempt attempt, Set<Integer> held) {
         startedMillis = startedMillis == 0 ? cluster.millis() : startedMillis;
-        reap();
+        Seat seat = seats[attempt.seat()];
+        // A sealed seat is asked for after a loss, and all that was lost must be owed before the slack is judged.
+        if (seat.sealed != null || cluster.millis() - reapedMillis >= REAP_EVERY_MILLIS) {
+            reap();
+        }
         if (revoked.contains(attempt)) {
             return new Answer.Revoked();
         }
         Worker worker = workers.computeIfAbsent(attempt, Worker::new);
-        Seat seat = seats[attempt.seat()];
         finishSlice(worker);
         if (seat.sealed != null) {
             // While a duplicate waited, the first attempt finished. The host will ask again only if it must.
@@ -212,27 +230,63 @@ public final class Placement {
     }
 
     private Answer assign(Worker worker, Seat seat, Set<Integer> held) {
+        Optional<Lot> next = lots.unattended().stream().findFirst();
         for (int id : held) {
             if (!lots.get(id).waiting.isEmpty()) {
-                return take(worker, lots.get(id), held);
+                boolean declines = next.isPresent() && isNeededElsewhere(worker) && mayDecline(worker, PATIENCE_MILLIS);
+                return declines ? dismiss(worker, new Answer.Decline()) : take(worker, lots.get(id), held);
             }
         }
-        boolean obliged = unsealed == 1;
-        Optional<Lot> next = lots.unattended().stream().findFirst();
         if (next.isEmpty()) {
             next = neediest(worker);
             if (next.isEmpty()) {
                 return cluster.hasSlotsToSpare() && othersAreWorking(worker) ? waitAWhile() : seal(worker, seat);
             }
-        } else if (belongsElsewhere(next.get(), worker)) {
-            if (mayDecline(worker)) {
+            return take(worker, next.get(), held);
+        }
+        Lot lot = next.get();
+        boolean inherited = lot.fetched && needsHeir();
+        if (inherited ? !inherits(worker) : belongsElsewhere(lot, worker) || isNeededElsewhere(worker)) {
+            if (mayDecline(worker, inherited ? PATIENCE_WITH_HEIR_MILLIS : PATIENCE_MILLIS)) {
                 return dismiss(worker, new Answer.Decline());
             }
-            if (!worker.taken.isEmpty() && !obliged) {
+            if (!worker.taken.isEmpty() && unsealed > 1) {
                 return seal(worker, seat);
             }
         }
-        return take(worker, next.get(), held);
+        return take(worker, lot, held);
+    }
+
+    /** The last fresh seats are kept for executors that have nothing yet, or the rest would fall on too few. */
+    private boolean isNeededElsewhere(Worker worker) {
+        int missing = SAFE_EXECUTORS - ledger.exposed().size();
+        return missing > 0
+                && worker.taken.isEmpty()
+                && ledger.exposed().contains(worker.attempt.executor())
+                && Arrays.stream(seats).filter(Seat::isFresh).count() <= missing
+                && cluster.executors().size() >= SAFE_EXECUTORS;
+    }
+
+    /** Whether the slack would run out if each seat that was sealed on a lost executor fetched its lots for itself. */
+    private boolean needsHeir() {
+        return slack() < orphanedRows();
+    }
+
+    private long orphanedRows() {
+        Set<String> executors = cluster.executors();
+        return Arrays.stream(seats)
+                .filter(seat -> seat.sealed != null && !executors.contains(seat.sealer.executor()))
+                .flatMap(seat -> seat.sealed.stream().map(Taken::lot).distinct())
+                .mapToLong(Lot::rows)
+                .sum();
+    }
+
+    /** The first executor to ask becomes the heir. */
+    private boolean inherits(Worker worker) {
+        if (heir == null || !cluster.executors().contains(heir)) {
+            heir = worker.attempt.executor();
+        }
+        return heir.equals(worker.attempt.executor());
     }
 
     /** Whether another executor has the lot and it is too dear to fetch again, or this one is already too dear to lose. */
@@ -251,12 +305,14 @@ public final class Placement {
 
     /** The lot that is furthest behind, if fetching it a second time would pay and leaves enough for a loss. */
     private Optional<Lot> neediest(Worker worker) {
-        long affordable = slack() - ledger.largestExposure();
+        long exposure = ledger.exposure(worker.attempt.executor());
+        long affordable = Math.min(slack() - ledger.largestExposure(), (slack() - exposure) / 2);
         long spare = (long) ((1 + SPARE) * ledger.estimate()) - ledger.rows();
         Optional<Lot> neediest = lots.attended().stream()
                 .filter(lot -> lot.rows() <= affordable && (lot.rows() <= spare || millisLeft(lot) > URGENT_MILLIS))
                 .filter(lot -> millisLeft(lot) > Math.max(WORTH_HELPING_MILLIS, 2 * usualFetchMillis))
                 .max(Comparator.comparingLong(this::millisLeft));
+        neediest = neediest.filter(lot -> lot.rows() <= slack() - orphanedRows());
         neediest.ifPresent(lot -> note("Executor %s helps with cell %d, which is far behind the others"
                 .formatted(worker.attempt.executor(), lot.cell)));
         return neediest;
@@ -269,17 +325,22 @@ public final class Placement {
     }
 
     private Answer repeat(Worker worker, Seat seat, Set<Integer> held) {
+        boolean askedAgain = seat.sealer.execution() != worker.attempt.execution();
         if (worker.taken.size() == seat.sealed.size()) {
+            seat.sealer = askedAgain ? seat.sealer : worker.attempt;
             return dismiss(worker, new Answer.Done());
         }
         Taken next = seat.sealed.get(worker.taken.size());
-        boolean askedAgain = seat.sealedStage != worker.attempt.stage();
+        boolean orphaned = !askedAgain && !cluster.executors().contains(seat.sealer.executor());
+        if (orphaned && needsHeir() && !inherits(worker) && mayDecline(worker, PATIENCE_WITH_HEIR_MILLIS)) {
+            return dismiss(worker, new Answer.Decline());
+        }
         if (!held.contains(next.lot.id)) {
             String keeper = next.lot.keeper;
-            boolean keptElsewhere = keeper != null && cluster.executors().contains(keeper);
+            boolean keptElsewhere = !orphaned && keeper != null && cluster.executors().contains(keeper);
             if (askedAgain) {
                 ledger.allow(next.lot.manifest);
-            } else if (keptElsewhere && 2 * next.lot.rows() > slack() && mayDecline(worker)) {
+            } else if (keptElsewhere && 2 * next.lot.rows() > slack() && mayDecline(worker, PATIENCE_MILLIS)) {
                 return dismiss(worker, new Answer.Decline());
             } else {
                 next.lot.keeper = worker.attempt.executor();
@@ -291,7 +352,8 @@ public final class Placement {
     }
 
     private Answer take(Worker worker, Lot lot, Set<Integer> held) {
-        Answer answer = grant(worker, new Taken(lot, lot.waiting.peek()), held, false);
+        boolean keep = lot.fetched && worker.attempt.executor().equals(heir);
+        Answer answer = grant(worker, new Taken(lot, lot.waiting.peek()), held, keep);
         if (answer instanceof Answer.Work) {
             lot.waiting.remove();
             lot.keeper = null;
@@ -313,6 +375,8 @@ public final class Placement {
         if (fetches) {
             ledger.charge(worker.attempt.executor(), lot.rows(), lot.manifest.bytes());
         }
+        lot.fetched = true;
+        seats[worker.attempt.seat()].decliningMillis = 0;
         worker.fetching = worker.taken.isEmpty() || worker.taken.get(worker.taken.size() - 1).lot != lot;
         worker.taken.add(next);
         employed.add(worker.attempt.task());
@@ -347,7 +411,7 @@ public final class Placement {
 
     private Answer seal(Worker worker, Seat seat) {
         seat.sealed = worker.taken;
-        seat.sealedStage = worker.attempt.stage();
+        seat.sealer = worker.attempt;
         unsealed--;
         return dismiss(worker, new Answer.Done());
     }
@@ -361,19 +425,17 @@ public final class Placement {
     }
 
     private void reap() {
-        if (cluster.millis() - reapedMillis >= REAP_EVERY_MILLIS) {
-            reapedMillis = cluster.millis();
-            Set<Long> ended =
-                    cluster.ended(workers.keySet().stream().map(Attempt::task).toList());
-            List<Worker> dead = workers.values().stream()
-                    .filter(worker -> ended.contains(worker.attempt.task()))
-                    .toList();
-            dead.stream().map(worker -> worker.attempt.executor()).distinct().forEach(executor -> {
-                ledger.forget(executor);
-                note("Executor %s is lost, and its slices wait for others".formatted(executor));
-            });
-            giveBack(dead);
-        }
+        reapedMillis = cluster.millis();
+        Set<Long> ended =
+                cluster.ended(workers.keySet().stream().map(Attempt::task).toList());
+        List<Worker> dead = workers.values().stream()
+                .filter(worker -> ended.contains(worker.attempt.task()))
+                .toList();
+        dead.stream().map(worker -> worker.attempt.executor()).distinct().forEach(executor -> {
+            ledger.forget(executor);
+            note("Executor %s is lost, and its slices wait for others".formatted(executor));
+        });
+        giveBack(dead);
     }
 
     /** Lost lots are cut up, so that several survivors can each take a part and fetch only that. */
@@ -382,7 +444,7 @@ public final class Placement {
         dead.forEach(worker -> orphans.addAll(revoke(worker)));
         for (Lot lot : orphans) {
             if (lot.workers == 0 && lot.keeper == null && workers.size() > 1) {
-                int pieces = lots.cut(lot, slack() - ledger.largestExposure() / 2);
+                int pieces = lots.cut(lot, slack() - orphanedRows() - ledger.largestExposure() / 2);
                 if (pieces > 1) {
                     note("Cell %d is cut into %d parts".formatted(lot.cell, pieces));
                 }
@@ -413,12 +475,13 @@ public final class Placement {
     }
 
     /** Declining waits for a slot on the right executor, which is worth some time and not all. */
-    private boolean mayDecline(Worker worker) {
+    private boolean mayDecline(Worker worker, long patienceMillis) {
         if (employed.contains(worker.attempt.task())) {
             return false;
         }
-        impatientMillis = Math.min(impatientMillis, cluster.millis() + PATIENCE_MILLIS);
-        return cluster.millis() < impatientMillis;
+        Seat seat = seats[worker.attempt.seat()];
+        seat.decliningMillis = seat.decliningMillis == 0 ? cluster.millis() : seat.decliningMillis;
+        return cluster.millis() - seat.decliningMillis < patienceMillis;
     }
 
     private boolean othersAreWorking(Worker worker) {

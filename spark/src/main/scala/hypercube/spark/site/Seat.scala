@@ -44,7 +44,7 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
   private val site = Site.here
   private val round = site.round(joining.round)
   private val attempt =
-    new Attempt(index, task.taskAttemptId(), round.server.executor, task.stageId(), site.serials.incrementAndGet())
+    new Attempt(index, task.taskAttemptId(), round.server.executor, Seat.execution(task), site.serials.incrementAndGet())
 
   private lazy val join = new Join(joining.query, joining.order, this, joining.batchRows)
   private lazy val tuple = new TupleRow(joining.tuples.fields, join.cursors)
@@ -138,4 +138,8 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
 
 private object Seat {
   private val DeclineMillis = 10L
+
+  /** One query may make a lost output again under a new stage, so stages tell apart only what is not SQL. */
+  private def execution(task: TaskContext): Long =
+    Option(task.getLocalProperty("spark.sql.execution.id")).fold(-1L - task.stageId())(_.toLong)
 }
