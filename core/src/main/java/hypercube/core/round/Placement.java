@@ -230,6 +230,11 @@ public final class Placement {
     }
 
     private Answer assign(Worker worker, Seat seat, Set<Integer> held) {
+        // Its own lot comes first, since the executor drops a lot that everybody has left.
+        Lot own = worker.taken.isEmpty() ? null : worker.taken.get(worker.taken.size() - 1).lot;
+        if (own != null && held.contains(own.id) && !own.waiting.isEmpty()) {
+            return take(worker, own, held);
+        }
         Optional<Lot> next = lots.unattended().stream().findFirst();
         for (int id : held) {
             if (!lots.get(id).waiting.isEmpty()) {
@@ -337,7 +342,8 @@ public final class Placement {
         }
         if (!held.contains(next.lot.id)) {
             String keeper = next.lot.keeper;
-            boolean keptElsewhere = !orphaned && keeper != null && cluster.executors().contains(keeper);
+            boolean keptElsewhere =
+                    !orphaned && keeper != null && cluster.executors().contains(keeper);
             if (askedAgain) {
                 ledger.allow(next.lot.manifest);
             } else if (keptElsewhere && 2 * next.lot.rows() > slack() && mayDecline(worker, PATIENCE_MILLIS)) {

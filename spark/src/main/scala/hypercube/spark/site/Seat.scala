@@ -44,7 +44,12 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
   private val site = Site.here
   private val round = site.round(joining.round)
   private val attempt =
-    new Attempt(index, task.taskAttemptId(), round.server.executor, Seat.execution(task), site.serials.incrementAndGet())
+    new Attempt(
+      index,
+      task.taskAttemptId(),
+      round.server.executor,
+      Seat.execution(task),
+      site.serials.incrementAndGet())
 
   private lazy val join = new Join(joining.query, joining.order, this, joining.batchRows)
   private lazy val tuple = new TupleRow(joining.tuples.fields, join.cursors)
