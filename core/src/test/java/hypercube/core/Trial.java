@@ -1,0 +1,271 @@
+package hypercube.core;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import hypercube.core.host.BruteForce;
+import hypercube.core.host.Executor;
+import hypercube.core.host.Graph;
+import hypercube.core.host.Problem;
+import hypercube.core.host.RandomProblem;
+import hypercube.core.host.Row;
+import hypercube.core.host.Splits;
+import hypercube.core.join.Parts;
+import hypercube.core.plan.Capacity;
+import hypercube.core.plan.Estimates;
+import hypercube.core.plan.Means;
+import hypercube.core.plan.Plan;
+import hypercube.core.plan.Planner;
+import hypercube.core.route.Axis;
+import hypercube.core.route.Cell;
+import hypercube.core.route.Lane;
+import hypercube.core.shuffle.Slice;
+import hypercube.core.survey.Profile;
+import hypercube.core.survey.Survey;
+import hypercube.core.tile.Block;
+import hypercube.core.tile.BlockHeader;
+import hypercube.core.tile.BlockReader;
+import hypercube.core.tile.Chunk;
+import hypercube.core.tile.Rows;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** One random query, taken all the way from the survey to the join, and held against the oracle. */
+final class Trial {
+    /** What a trial can meet. The first six are switched on and off by the low bits of its seed. */
+    enum Feature {
+        FOLDING,
+        BANDS,
+        PRUNING,
+        SPLITTING,
+        REFINEMENT,
+        TINY_MEMORY,
+        SHARED_LANE,
+        SPREAD_ATOM,
+        COUNTED_ROWS,
+        PIECEWISE
+    }
+
+    static final Set<Feature> SWITCHED = EnumSet.range(Feature.FOLDING, Feature.TINY_MEMORY);
+
+    private final long seed;
+    private final Random random;
+    private final Set<Feature> met = EnumSet.noneOf(Feature.class);
+    private final Problem problem;
+    private final Map<Long, Long> expected;
+    private final boolean combines;
+    private final int splitCount;
+    private final Means means;
+    private final Capacity capacity;
+
+    Trial(long seed) {
+        this.seed = seed;
+        this.random = new Random(new SplittableRandom(seed).nextLong());
+        Problem drawn = RandomProblem.of(Graph.values()[random.nextInt(Graph.values().length)], 300, random);
+        var answer = BruteForce.join(drawn);
+        while (answer.isEmpty()) {
+            answer = BruteForce.join(drawn = drawn.halved());
+        }
+        this.problem = drawn;
+        this.expected = answer.get();
+        this.combines = random.nextInt(3) == 0;
+        this.splitCount = 1 + random.nextInt(4);
+        this.means = new Means(has(Feature.SPLITTING), has(Feature.FOLDING), has(Feature.BANDS), random.nextInt(4) > 0);
+        int workers = 1 + random.nextInt(random.nextInt(20) == 0 ? 2000 : 100);
+        this.capacity = new Capacity(
+                random.nextInt(5) > 0 ? OptionalInt.of(workers) : OptionalInt.empty(),
+                has(Feature.REFINEMENT) ? 4 + random.nextInt(20) : 1 + random.nextInt(3),
+                1 + random.nextInt(2),
+                has(Feature.TINY_MEMORY) && has(Feature.REFINEMENT) ? 1L << 9 + random.nextInt(8) : 1L << 30,
+                1);
+    }
+
+    /** Returns what the trial really met on its way to an answer that is not empty. */
+    Set<Feature> check(Path scratch) throws InterruptedException {
+        Splits splits = splits();
+        Survey survey = survey(splits);
+        if (survey.isEmpty()) {
+            assertEquals(Map.of(), expected, "the survey found nothing to join");
+            return Set.of();
+        }
+        Plan plan = plan(survey);
+        Splits.Mapped mapped = splits.map(plan.grid().routing(), 1 + random.nextInt(40), rows -> rows);
+        long memoryBytes = has(Feature.TINY_MEMORY) ? random.nextInt(1 << random.nextInt(15)) : Long.MAX_VALUE;
+        var executor = new Executor(problem, plan, mapped, memoryBytes, 1 + random.nextInt(9), scratch);
+        for (Cell cell : plan.grid().cells()) {
+            join(plan, mapped, cell, executor);
+        }
+
+        assertEquals(count(expected), count(executor.answer()), "tuples");
+        assertEquals(
+                0,
+                expected.entrySet().stream()
+                        .filter(tuple ->
+                                !tuple.getValue().equals(executor.answer().get(tuple.getKey())))
+                        .count(),
+                "wrong tuples");
+        assertEquals(0, executor.reservedBytes(), "memory that was never given back");
+        if (random.nextInt(4) == 0) {
+            checkDeterminism(survey, plan, splits, mapped);
+        }
+        note(Feature.PRUNING, rows(survey.profiles()) < rows(survey.unpruned()));
+        note(Feature.TINY_MEMORY, executor.spilled());
+        noteRouting(plan, mapped);
+        return expected.isEmpty() ? Set.of() : met;
+    }
+
+    private Splits splits() {
+        return new Splits(problem, splitCount, combines ? Chunk::combined : Chunk::compacted, random);
+    }
+
+    private Survey survey(Splits splits) {
+        var survey = new Survey(problem.query(), splits, capacity.nominalWorkers());
+        if (has(Feature.PRUNING) && means.eager()) {
+            survey.pruneEagerly();
+        } else if (has(Feature.PRUNING)) {
+            survey.prune(profiles -> new Planner(survey.query(), profiles, means, capacity).bytes());
+        }
+        return survey;
+    }
+
+    private Plan plan(Survey survey) {
+        return new Planner(survey.query(), survey.profiles(), means, capacity).plan();
+    }
+
+    /** A cell is joined whole, or piece by piece from one fetch, or as parts that each fetch for themselves. */
+    private void join(Plan plan, Splits.Mapped mapped, Cell whole, Executor executor) throws InterruptedException {
+        long[] tileRows = mapped.totals().rows().values();
+        Cell cell = whole.productive(tileRows);
+        if (cell.regions().isEmpty()) {
+            return;
+        }
+        List<Cell> refined =
+                random.nextInt(3) == 0 ? List.of(cell) : plan.grid().refine(cell);
+        note(Feature.REFINEMENT, refined.size() > 1);
+        List<Cell> pieces = refined.stream()
+                .map(piece -> piece.productive(tileRows))
+                .filter(piece -> !piece.regions().isEmpty())
+                .toList();
+        if (refined.size() > 1 && random.nextBoolean()) {
+            executor.run(
+                    cell,
+                    pieces.stream()
+                            .map(piece -> new Slice(piece, Parts.ALL, true))
+                            .toList());
+        } else {
+            for (Cell piece : pieces) {
+                int cut = random.nextInt(Parts.COUNT + 1);
+                executor.run(
+                        piece,
+                        List.of(
+                                new Slice(piece, new Parts(cut, Parts.COUNT), false),
+                                new Slice(piece, new Parts(0, cut), false)));
+            }
+        }
+    }
+
+    /** Sketches that arrive in another order give the same plan, and rows that are read in another the same tiles. */
+    private void checkDeterminism(Survey survey, Plan plan, Splits splits, Splits.Mapped mapped) {
+        Plan again = plan(survey(splits()));
+        assertEquals(explain(survey, plan, mapped), explain(survey, again, mapped));
+        var remapped = splits.map(again.grid().routing(), 7, rows -> {
+            var shuffled = new ArrayList<>(rows);
+            // Which rows are combined depends on where chunks begin, so a host must keep their order.
+            Collections.shuffle(combines ? new ArrayList<>() : shuffled, random);
+            return shuffled;
+        });
+        assertEquals(contents(plan, mapped), contents(plan, remapped));
+    }
+
+    private Object explain(Survey survey, Plan plan, Splits.Mapped mapped) {
+        double[] stated =
+                survey.unpruned().stream().mapToDouble(Profile::statedRows).toArray();
+        return new Estimates(survey, stated, capacity).of(plan, mapped.totals(), new long[1], 0);
+    }
+
+    /** Every row of every mapper's tiles, with its mask and weight, in a fixed order. */
+    private static List<String> contents(Plan plan, Splits.Mapped mapped) {
+        List<String> contents = new ArrayList<>();
+        for (int segment = 0; segment < mapped.segments().size(); segment++) {
+            for (Lane lane : plan.grid().routing().lanes()) {
+                for (int first : lane.firstTile()) {
+                    for (int tile = first; tile < first + lane.refinement(); tile++) {
+                        String place = segment + "/" + tile + "/";
+                        rows(lane, mapped.segments().get(segment)[tile]).forEach(row -> contents.add(place + row));
+                    }
+                }
+            }
+        }
+        contents.sort(null);
+        return contents;
+    }
+
+    private static List<String> rows(Lane lane, byte[] tile) {
+        List<Block> blocks = new ArrayList<>();
+        for (int at = 0;
+                at < tile.length;
+                at += blocks.get(blocks.size() - 1).header().length()) {
+            int start = at;
+            blocks.add(new Block(
+                    BlockHeader.read(tile, at), () -> ByteBuffer.wrap(tile).position(start)));
+        }
+        Rows rows = BlockReader.read(blocks, lane.columns(), lane.atoms());
+        return IntStream.range(0, rows.size())
+                .mapToObj(row -> (rows.masks() == null ? lane.atoms() : rows.masks()[row]) + " x" + rows.weight(row)
+                        + IntStream.of(lane.columns())
+                                .mapToObj(column -> Row.word(rows.columns()[column], column, row))
+                                .toList())
+                .toList();
+    }
+
+    private void noteRouting(Plan plan, Splits.Mapped mapped) {
+        note(
+                Feature.FOLDING,
+                plan.grid().cells().stream().anyMatch(cell -> cell.regions().size() > 1));
+        note(Feature.PIECEWISE, plan.piecewise());
+        note(
+                Feature.COUNTED_ROWS,
+                !Arrays.equals(
+                        mapped.totals().rows().values(),
+                        mapped.totals().weights().values()));
+        for (Lane lane : plan.grid().routing().lanes()) {
+            note(Feature.SHARED_LANE, Long.bitCount(lane.atoms()) > 1);
+            for (Axis axis : lane.axes()) {
+                note(Feature.BANDS, axis instanceof Axis.Banded);
+                note(Feature.SPREAD_ATOM, axis instanceof Axis.Spread);
+                note(
+                        Feature.SPLITTING,
+                        axis instanceof Axis.Hashed hashed
+                                && !hashed.buckets().splits().isEmpty());
+            }
+        }
+    }
+
+    private void note(Feature feature, boolean seen) {
+        if (seen) {
+            met.add(feature);
+        }
+    }
+
+    private boolean has(Feature feature) {
+        return (seed >>> feature.ordinal() & 1) != 0;
+    }
+
+    private static long count(Map<Long, Long> answer) {
+        return answer.values().stream().mapToLong(times -> times).sum();
+    }
+
+    private static double rows(List<Profile> profiles) {
+        return profiles.stream().mapToDouble(Profile::rows).sum();
+    }
+}

@@ -1,0 +1,114 @@
+package hypercube.core.host;
+
+import hypercube.core.join.Cursor;
+import hypercube.core.join.Join;
+import hypercube.core.plan.Plan;
+import hypercube.core.route.Cell;
+import hypercube.core.shuffle.Cargo;
+import hypercube.core.shuffle.Holding;
+import hypercube.core.shuffle.Manifest;
+import hypercube.core.shuffle.Memory;
+import hypercube.core.shuffle.Slice;
+import hypercube.core.shuffle.SliceRun;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/** The side of a host that joins: it fetches a cell's tiles and runs slices over them, in the memory that it is given. */
+public final class Executor implements Join.Host, Memory {
+    private final Problem problem;
+    private final Plan plan;
+    private final Splits.Mapped mapped;
+    private final long memoryBytes;
+    private final Path scratch;
+    private final Join join;
+    private final Map<Long, Long> answer = new HashMap<>();
+    private long reservedBytes;
+    private boolean spilled;
+
+    public Executor(Problem problem, Plan plan, Splits.Mapped mapped, long memoryBytes, int batchRows, Path scratch) {
+        this.problem = problem;
+        this.plan = plan;
+        this.mapped = mapped;
+        this.memoryBytes = memoryBytes;
+        this.scratch = scratch;
+        this.join = new Join(plan.query(), plan.order(), this, batchRows);
+    }
+
+    public void run(Cell cell, List<Slice> slices) throws InterruptedException {
+        var cargo = Cargo.byAtom(plan.query(), plan.grid().routing());
+        try (var holding = new Holding(Manifest.of(cell, mapped.totals()), cargo, this, this::spill)) {
+            fetch(holding);
+            Problem.Tuple tuple = tuple(join.cursors());
+            for (Slice slice : slices) {
+                try (var run = new SliceRun(holding, slice, join)) {
+                    while (run.next()) {
+                        answer.merge(problem.digest(tuple), join.count(), Long::sum);
+                    }
+                }
+            }
+        }
+    }
+
+    /** How often each tuple was produced, by its digest. */
+    public Map<Long, Long> answer() {
+        return answer;
+    }
+
+    public boolean spilled() {
+        return spilled;
+    }
+
+    public long reservedBytes() {
+        return reservedBytes;
+    }
+
+    @Override
+    public BooleanSupplier condition(int condition, Cursor[] cursors) {
+        Problem.Tuple tuple = tuple(cursors);
+        return () -> problem.conditions().get(condition).test(tuple);
+    }
+
+    @Override
+    public void pulse() {}
+
+    @Override
+    public boolean tryReserve(long bytes) {
+        boolean granted = bytes <= memoryBytes - reservedBytes;
+        reservedBytes += granted ? bytes : 0;
+        return granted;
+    }
+
+    @Override
+    public void release(long bytes) {
+        reservedBytes -= bytes;
+    }
+
+    /** Nobody else will give any back, so there is never anything to wait for. */
+    @Override
+    public long limit() {
+        return memoryBytes - reservedBytes;
+    }
+
+    private void fetch(Holding holding) {
+        for (Manifest.Run run : holding.manifest().runs()) {
+            for (byte[][] segment : mapped.segments()) {
+                for (int tile = run.from(); tile < run.to(); tile++) {
+                    holding.add(segment[tile].length == 0 ? List.of() : holding.receive(segment[tile]));
+                }
+            }
+        }
+        holding.verify();
+    }
+
+    private Path spill() {
+        spilled = true;
+        return scratch;
+    }
+
+    private static Problem.Tuple tuple(Cursor[] cursors) {
+        return (atom, column) -> Row.word(cursors[atom].column(column), column, cursors[atom].row());
+    }
+}
