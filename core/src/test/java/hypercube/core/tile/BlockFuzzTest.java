@@ -1,0 +1,88 @@
+package hypercube.core.tile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.code_intelligence.jazzer.Jazzer;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Any bytes are either refused as corrupt, or give rows that are what their header says and that can be used. */
+public class BlockFuzzTest {
+    private static final int[] COLUMNS = {0, 1, 2};
+
+    /** Constant columns take no room, so a few bytes can rightly hold a million rows, which would only slow the search. */
+    private static final int MOST_ROWS = 500;
+
+    /** Coverage-guided; {@code -Dinputs=1000000} for a long run. */
+    @Test
+    @Tag("slow")
+    void fuzzingFindsNoCrash(@TempDir Path corpus) throws Exception {
+        for (int seed = 0; seed < 20; seed++) {
+            Rows rows = BlockTest.rows(new Random(Hash.route(seed)), 1 + seed % 9, COLUMNS.length);
+            Files.write(corpus.resolve("seed" + seed), BlockTest.write(new BlockWriter(), rows, COLUMNS));
+        }
+        int inputs = Integer.getInteger("inputs", 50_000);
+        Process fuzzer = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx512m",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Jazzer.class.getName(),
+                        "--target_class=" + getClass().getName(),
+                        "--instrumentation_includes=hypercube.**",
+                        "-seed=1",
+                        "-rss_limit_mb=0",
+                        "-runs=" + inputs,
+                        corpus.toString())
+                .directory(Path.of("target").toFile())
+                .redirectErrorStream(true)
+                .start();
+        String log = new String(fuzzer.getInputStream().readAllBytes(), UTF_8);
+        String end = log.substring(Math.max(0, log.length() - 4000));
+        assertEquals(0, fuzzer.waitFor(), end);
+        assertTrue(log.contains("Done " + inputs + " runs"), end);
+        log.lines().filter(line -> line.contains("DONE")).forEach(System.out::println);
+    }
+
+    /** The input is also given a right length and checksum, or no mutation would reach the decoder. */
+    public static void fuzzerTestOneInput(byte[] input) {
+        decode(input);
+        if (input.length >= BlockHeader.BYTES) {
+            var repaired = ByteBuffer.wrap(input.clone()).putInt(Integer.BYTES, input.length);
+            var crc = new CRC32C();
+            crc.update(repaired.array(), Integer.BYTES, input.length - Integer.BYTES);
+            decode(repaired.putInt(0, (int) crc.getValue()).array());
+        }
+    }
+
+    private static void decode(byte[] bytes) {
+        Block block;
+        Rows rows;
+        try {
+            block = BlockTest.open(bytes);
+            if (block.header().rows() > MOST_ROWS) {
+                return;
+            }
+            rows = BlockReader.read(List.of(block), COLUMNS, BlockTest.ATOMS);
+        } catch (CorruptBlockException refusal) {
+            return;
+        }
+        assertEquals(
+                block.header().weight(),
+                IntStream.range(0, rows.size()).mapToLong(rows::weight).sum());
+        Block again = BlockTest.open(BlockTest.write(new BlockWriter(), rows, COLUMNS));
+        assertEquals(
+                BlockTest.show(rows, COLUMNS),
+                BlockTest.show(BlockReader.read(List.of(again), COLUMNS, BlockTest.ATOMS), COLUMNS));
+    }
+}
