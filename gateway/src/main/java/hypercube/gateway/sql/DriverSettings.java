@@ -15,6 +15,8 @@ public final class DriverSettings {
     private static final Map<String, String> DEFAULTS = Map.ofEntries(
             Map.entry("spark.scheduler.mode", "FAIR"),
             Map.entry("spark.sql.session.timeZone", "UTC"),
+            // A final aggregate is small, and must not wait for a slot on a machine that is joining another cell.
+            Map.entry("spark.shuffle.reduceLocality.enabled", "false"),
             // Sessions share a class loader, and so the code that Spark has generated.
             Map.entry("spark.sql.artifact.isolation.enabled", "false"),
             // Thousands of small queries: describe each briefly, remember few, and free their shuffles soon.

@@ -8,6 +8,11 @@ public final class Splits {
     /** Less than this is not worth a task. */
     private static final long LEAST_TASK_BYTES = 1 << 20;
 
+    /** With several tasks a core, several survivors share what a lost machine had read. They are worth it from this size. */
+    private static final int WAVES = 4;
+
+    private static final long AMPLE_TASK_BYTES = 8 << 20;
+
     /** What opening a file costs, as bytes that could have been read instead. */
     private static final long OPEN_BYTES = 1 << 16;
 
@@ -20,7 +25,8 @@ public final class Splits {
     public static List<List<Range>> of(List<Contents.File> files, int cores, long mostTaskBytes) {
         double total =
                 files.stream().mapToLong(file -> file.bytes() + OPEN_BYTES).sum();
-        double waves = Math.ceil(total / cores / mostTaskBytes);
+        double waves = Math.max(
+ Math.ceil(total / cores / mostTaskBytes), Math.min(WAVES, Math.floor(total / cores / AMPLE_TASK_BYTES)));
         double taskBytes =
                 total / Math.min(waves * cores, Math.ceil(total / Math.min(LEAST_TASK_BYTES, mostTaskBytes)));
 
