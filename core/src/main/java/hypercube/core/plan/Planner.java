@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  */
 public final class Planner {
     private static final double SHIP_NANOS = 100;
-    private static final double VISIT_NANOS = 30;
+    private static final double VISIT_NANOS = 60;
     private static final double STEP_NANOS = 30;
     private static final double REQUEST_NANOS = 100_000;
     private static final double CELL_NANOS = 5e6;
@@ -29,6 +29,9 @@ public final class Planner {
 
     /** A cell also keeps its packed blocks, and may be somewhat larger than planned. */
     private static final double PACKED_AND_SPARE = 2;
+
+    /** What the pieces of a cell that is too large may take, beside its packed blocks. */
+    private static final double PIECE_OF_MEMORY = 0.7;
 
     private static final double WORTH_SHARING_AFTER_LOSS_ROWS = 300_000;
 
@@ -160,14 +163,14 @@ public final class Planner {
         double waves = Math.ceil((double) shares.cells() / capacity.machines());
         double time = work * busiest * waves + work / capacity.machines() * (capacity.queries() - 0.75);
         double exposed = capacity.machines() >= 3 && busiest > MOST_IN_ONE_CELL ? 1000 * busiest : 1;
-        return time * stuck * exposed * (fits(shares) ? 1 : 2);
+        return time * stuck * exposed;
     }
 
     private double workNanos(Shares shares) {
         double requests =
                 capacity.machines() * Math.min(4.0, shares.layout().parties().size());
         return SHIP_NANOS * shares.rows()
-                + VISIT_NANOS * shares.visits()
+                + VISIT_NANOS * shares.visits() * (fits(shares) ? 1 : Refinement.repeats(shares, refinement(shares)))
                 + STEP_NANOS * ordering.steps()
                 + shares.cells() * (CELL_NANOS + REQUEST_NANOS * requests);
     }
@@ -189,7 +192,8 @@ public final class Planner {
 
     private int[] refinement(Shares shares) {
         if (!fits(shares)) {
-            return Refinement.of(shares, capacity.memoryBytes() / (2 * capacity.cores() * cellBytes(shares)), 4096);
+            return Refinement.of(
+                    shares, PIECE_OF_MEMORY * capacity.memoryBytes() / (capacity.cores() * cellBytes(shares)), 4096);
         }
         boolean worthSharing = capacity.machines() > 3
                 && capacity.queries() == 1

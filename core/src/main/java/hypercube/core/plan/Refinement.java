@@ -41,6 +41,11 @@ final class Refinement {
         return refinement;
     }
 
+    /** How many times a row is unpacked and indexed when the parts are joined one by one. */
+    static double repeats(Shares shares, int[] refinement) {
+        return parts(shares.layout(), refinement) * load(shares, refinement) / shares.load();
+    }
+
     private static double parts(Layout layout, int[] refinement) {
         return IntStream.range(0, refinement.length)
                 .mapToDouble(dimension -> Math.pow(refinement[dimension], layout.width(dimension)))

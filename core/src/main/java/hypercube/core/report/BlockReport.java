@@ -10,7 +10,7 @@ import java.util.Map;
  * @param rows every copy granted to a cell, in every attempt
  * @param cellRows the rows that each cell reads, counted once
  * @param cellMillis the time spent on each cell, over all its slices
- * @param phaseMillis the wall time of the survey, the plan, the shuffle and the join
+ * @param phaseMillis the wall time of the survey, the plan, the map side and the join; and what the tasks spent fetching
  * @param events what went wrong on the way, and what was done about it
  */
 public record BlockReport(

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 /** The tiles that an executor has fetched for a cell. Its cores share them, and their indexes if memory allows. */
 public final class Holding implements AutoCloseable {
     /** Packed blocks stay in memory only if there is also room to unpack them, which matters more. */
-    private static final int UNPACKING_FACTOR = 5;
+    private static final int UNPACKING_FACTOR = 3;
 
     private static final long WAIT_MILLIS = 50;
     private static final int MAX_WAITS = 4000;

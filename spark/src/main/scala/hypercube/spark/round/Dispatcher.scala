@@ -15,7 +15,7 @@ import org.apache.spark.sql.hypercube.Scheduler
  * Answers the tasks of one round's join: what to do next, and where the map outputs are.
  *
  * @param errand the serialised map pass
- * @param claimed is told of each request for work
+ * @param claimed is told of each request for work, and how long the slice before it waited for tiles
  */
 private final class Dispatcher(
     placement: Placement,
@@ -23,7 +23,7 @@ private final class Dispatcher(
     mapped: Mapped,
     partitions: Array[Partition],
     errand: Array[Byte],
-    claimed: Runnable) {
+    claimed: Long => Unit) {
   private var outputs = mapped.outputs.sortBy(_.server.executor).toArray
   private var version = 0
   private val lost = new BitSet
@@ -37,11 +37,11 @@ private final class Dispatcher(
   @volatile private var failure: Option[Array[Byte]] = None
 
   def answer(request: Request): Any = request match {
-    case Request.Claim(attempt, held) =>
+    case Request.Claim(attempt, held, fetchMillis) =>
       placement.claim(attempt, held.map(Int.box).toSet.asJava) match {
         case exhausted: Answer.Exhausted => refuse(exhausted.reason)
         case answer =>
-          claimed.run()
+          claimed(fetchMillis)
           answer
       }
     case Request.Failed(attempt, cause) =>

@@ -44,6 +44,9 @@ final class Progress(round: Int) {
     sinceNanos = now
   }
 
+  private[round] def fetched(millis: Long): Unit =
+    synchronized(phaseMillis.merge("fetch, summed over tasks", millis, (sum, more) => sum + more))
+
   private[round] def join(estimate: BlockEstimate, joining: Option[Placement]): Unit = synchronized {
     planned = Some(estimate)
     placement = joining

@@ -53,7 +53,10 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
       } { work =>
         val cells = math.min(work.plan.grid.cells.size, work.placement.seats)
         ticket.admit(work.plan.cellBytes * cells, desk.sites.values.map(Site.cellBytes).sum)
-        val claimed: Runnable = () => if (work.placement.isFinished) ended.run() else ticket.beginJoining()
+        def claimed(fetchMillis: Long): Unit = {
+          progress.fetched(fetchMillis)
+          if (work.placement.isFinished) ended.run() else ticket.beginJoining()
+        }
         join(inputs, work, counted, claimed, ended)
       }
     } catch {
@@ -90,7 +93,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
       inputs: Inputs,
       ready: Ready,
       counted: Boolean,
-      claimed: Runnable,
+      claimed: Long => Unit,
       ended: Runnable): RDD[InternalRow] = {
     val errand = Wire.write(inputs.errand(ready.pass))
     val dispatcher =

@@ -59,6 +59,7 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
   private var slice: SliceRun = _
   private var row: UnsafeRow = _
   private var repeats = 0L
+  private var fetchMillis = 0L
   private var done = false
   private var failure: Option[Throwable] = None
 
@@ -93,11 +94,14 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
   @tailrec private def nextSlice(): Unit = {
     closeSlice()
     pulse()
-    val (answer, delivery) = round.claim(attempt, lot, open)
+    val (answer, delivery) = round.claim(attempt, lot, fetchMillis)(open)
+    fetchMillis = 0
     lot = PartialFunction.condOpt(answer) { case work: Answer.Work => work.lot }
     answer match {
       case work: Answer.Work =>
+        val start = System.nanoTime
         delivery.get.await(task, remap)
+        fetchMillis = (System.nanoTime - start) / 1000000
         slice = new SliceRun(delivery.get.holding, work.slice, join)
       case pause: Answer.Wait =>
         Thread.sleep(pause.millis)

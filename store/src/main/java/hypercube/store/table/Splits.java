@@ -26,7 +26,8 @@ public final class Splits {
         double total =
                 files.stream().mapToLong(file -> file.bytes() + OPEN_BYTES).sum();
         double waves = Math.max(
- Math.ceil(total / cores / mostTaskBytes), Math.min(WAVES, Math.floor(total / cores / AMPLE_TASK_BYTES)));
+                Math.ceil(total / cores / mostTaskBytes),
+                Math.min(WAVES, Math.floor(total / cores / AMPLE_TASK_BYTES)));
         double taskBytes =
                 total / Math.min(waves * cores, Math.ceil(total / Math.min(LEAST_TASK_BYTES, mostTaskBytes)));
 
