@@ -17,6 +17,9 @@ public final class DriverSettings {
             Map.entry("spark.sql.session.timeZone", "UTC"),
             // A final aggregate is small, and must not wait for a slot on a machine that is joining another cell.
             Map.entry("spark.shuffle.reduceLocality.enabled", "false"),
+            // A scan prefers a machine that has its file, and does not wait for one.
+            Map.entry("spark.locality.wait.node", "0"),
+            Map.entry("spark.locality.wait.rack", "0"),
             // Sessions share a class loader, and so the code that Spark has generated.
             Map.entry("spark.sql.artifact.isolation.enabled", "false"),
             // Thousands of small queries: describe each briefly, remember few, and free their shuffles soon.
