@@ -52,9 +52,8 @@ def agrees_with_kernel(cluster):
         _, calm_wire, _ = measure(cluster, spark)
         report, wire, early = measure(cluster, spark, victim, after_bytes=0.75 * calm_wire)
         rows, counted = report["shuffled_rows"] / report["estimated_rows"], report["shuffled_bytes"]
-        print(
-            f"{'executor killed' if victim else 'no fault':16}{rows:14.2f}{counted:14}{wire:14}{wire / counted:14.2f}{early:17}"
-        )
+        label = "executor killed" if victim else "no fault"
+        print(f"{label:16}{rows:14.2f}{counted:14}{wire:14}{wire / counted:14.2f}{early:17}")
         # A dead executor's fetches count in full, so after a kill the ledger may be well above the wire.
         lowest = 0 if victim else remote_share / TOLERANCE
         agreed.append(lowest <= wire / counted <= remote_share * TOLERANCE and early <= IDLE_SHARE * counted)

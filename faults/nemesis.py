@@ -14,7 +14,7 @@ from lab.system import Missed, observe
 
 PHASES = (
     "query surveying",
-    "query shuffling",
+    "query packing",
     "query joining",
     "query joining",
     "load uploading",
