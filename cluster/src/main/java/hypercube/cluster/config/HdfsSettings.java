@@ -143,7 +143,7 @@ public final class HdfsSettings {
 
     private void mendQuickly() {
         settings.set("dfs.journalnode.sync.interval", 1000)
-                .set("dfs.ha.tail-edits.period", "5s")
+                .set("dfs.ha.tail-edits.period", "1s")
                 .set("dfs.ha.log-roll.period", "60s")
                 .set("dfs.namenode.redundancy.interval.seconds", "1s")
                 .set("dfs.namenode.redundancy.considerLoad", false)

@@ -1,6 +1,5 @@
 package hypercube.cluster.daemon;
 
-import hypercube.cluster.config.HdfsSettings;
 import hypercube.cluster.config.Launch;
 import hypercube.cluster.config.Site;
 import hypercube.cluster.layout.Port;
@@ -10,11 +9,8 @@ import hypercube.cluster.report.Member;
 import hypercube.cluster.report.Peers;
 import hypercube.cluster.report.Replica;
 import java.io.IOException;
-import java.net.URI;
 import java.util.List;
 import java.util.Optional;
-import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.hdfs.DistributedFileSystem;
 
 /**
  * A returning journal may have forgotten what it acknowledged, so it starts only when that can no longer matter: after
@@ -23,7 +19,7 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
  */
 public final class JournalDaemon implements Daemon {
     private final Site site;
-    private final Peers peers;
+    private final EditLog log;
     private final Quorum quorum;
     private final JournalDisk disk;
     private volatile boolean founding;
@@ -31,7 +27,7 @@ public final class JournalDaemon implements Daemon {
 
     public JournalDaemon(Site site, Peers peers) {
         this.site = site;
-        this.peers = peers;
+        this.log = new EditLog(site, peers);
         this.quorum = new Quorum(site, Role.JOURNAL, peers);
         this.disk = JournalDisk.of(site);
     }
@@ -46,7 +42,7 @@ public final class JournalDaemon implements Daemon {
         othersLastTime = List.of();
         if (!founding) {
             var others = quorum.others();
-            if (!finishSegment()) {
+            if (!log.finishSegment()) {
                 quorum.admitWithoutLeader(replica(), others);
             } else if (replica().isEmpty()) {
                 disk.adopt(replicas(others).stream()
@@ -73,7 +69,7 @@ public final class JournalDaemon implements Daemon {
         var earlier = othersLastTime;
         othersLastTime = replicas(quorum.others());
         if (earlier.stream().anyMatch(other -> Replica.BY_PROGRESS.compare(own.get(), other) < 0)) {
-            finishSegment();
+            log.finishSegment();
             return Health.of(Health.State.MENDING, "it is behind the others");
         }
         boolean complete = othersLastTime.stream()
@@ -89,18 +85,5 @@ public final class JournalDaemon implements Daemon {
 
     private static List<Replica> replicas(List<Member> members) {
         return members.stream().flatMap(member -> member.replica().stream()).toList();
-    }
-
-    /** Has the leading NameNode finish its segment of the log and begin the next. Returns whether it did. */
-    private boolean finishSegment() {
-        if (!peers.haveLeader(Role.NAMENODE)) {
-            return false;
-        }
-        try (var hdfs = FileSystem.newInstance(URI.create(HdfsSettings.URL), HdfsSettings.impatientClient(site))) {
-            ((DistributedFileSystem) hdfs).rollEdits();
-            return true;
-        } catch (IOException refused) {
-            return false;
-        }
     }
 }
