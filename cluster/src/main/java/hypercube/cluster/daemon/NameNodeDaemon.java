@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.lang3.ArrayUtils;
 
 /**
  * A returning NameNode takes the leader's image of the file tree if there is a leader, and otherwise starts from its
@@ -50,9 +51,9 @@ public final class NameNodeDaemon implements Daemon {
         if (founding) {
             NotYet.unless(answering == journals, "formatting needs all journals");
             // Without -force this refuses journals that hold anything.
-            NotYet.unless(makeImage("-format"), "formatting failed; see its log");
+            NotYet.unless(makeImage("-format", "-nonInteractive"), "formatting failed; see its log");
             founding = false;
-        } else if (peers.haveLeader(Role.NAMENODE) && makeImage("-bootstrapStandby")) {
+        } else if (peers.haveLeader(Role.NAMENODE) && copyImage()) {
             return start();
         } else if (replica().isEmpty()) {
             throw NotYet.emptyDisk();
@@ -67,12 +68,17 @@ public final class NameNodeDaemon implements Daemon {
         return new Launch(site, Role.NAMENODE).of(MAIN);
     }
 
+    /** HDFS's own check of the journals trips over a segment that a crash left open, and the leader's image needs none. */
+    private boolean copyImage() throws IOException, InterruptedException {
+        return makeImage("-bootstrapStandby", "-nonInteractive", "-skipSharedEditsCheck");
+    }
+
     /** Works beside the present image, which is given up only for a complete new one. */
-    private boolean makeImage(String how) throws IOException, InterruptedException {
+    private boolean makeImage(String... how) throws IOException, InterruptedException {
         var fresh = folder.resolveSibling("namenode.new");
         FileUtils.deleteDirectory(fresh.toFile());
-        var into = "-Ddfs.namenode.name.dir=" + fresh.toUri();
-        if (Errand.run(new Launch(site, Role.NAMENODE), LONGEST_COPY, MAIN, into, how, "-nonInteractive") != 0) {
+        var arguments = ArrayUtils.addFirst(how, "-Ddfs.namenode.name.dir=" + fresh.toUri());
+        if (Errand.run(new Launch(site, Role.NAMENODE), LONGEST_COPY, MAIN, arguments) != 0) {
             return false;
         }
         Flush.tree(fresh);
