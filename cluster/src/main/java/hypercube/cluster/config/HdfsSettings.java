@@ -108,7 +108,8 @@ public final class HdfsSettings {
                 .set("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", 10)
                 .set("dfs.client.block.write.locateFollowingBlock.max.delay.ms", 2000)
                 .set("dfs.client.block.write.locateFollowingBlock.retries", 25)
-                .set("dfs.namenode.safemode.replication.min", 1)
+                // Anything but replication.min makes a NameNode miscount the blocks that it learns of from the log.
+                .set("dfs.namenode.safemode.replication.min", 2)
                 .set("dfs.namenode.safemode.min.datanodes", 2)
                 .set("dfs.namenode.safemode.extension", 0);
     }

@@ -22,15 +22,13 @@ import org.apache.commons.lang3.ArrayUtils;
 public final class NameNodeDaemon implements Daemon {
     private static final String MAIN = "org.apache.hadoop.hdfs.server.namenode.NameNode";
     private static final Duration LONGEST_COPY = Duration.ofMinutes(10);
-    private static final Duration BETWEEN_HURRIES = Duration.ofSeconds(1);
 
     private final Site site;
     private final Peers peers;
     private final Path folder;
     private final Images images;
     private volatile boolean founding;
-    private long hurriedNanos = System.nanoTime();
-    private int hurries;
+    private SafeMode safeMode;
 
     public NameNodeDaemon(Site site, Peers peers) {
         this.site = site;
@@ -64,7 +62,7 @@ public final class NameNodeDaemon implements Daemon {
     }
 
     private ProcessBuilder start() throws IOException {
-        hurries = 0;
+        safeMode = new SafeMode(site);
         return new Launch(site, Role.NAMENODE).of(MAIN);
     }
 
@@ -106,9 +104,7 @@ public final class NameNodeDaemon implements Daemon {
         if (!leads && !state.equals("standby")) {
             health = Health.of(Health.State.JOINING, state);
         } else if (!files.path("FSState").asText().equals("Operational")) {
-            if (!leads) {
-                hurry();
-            }
+            safeMode.stillOn(files.path("NumLiveDataNodes").asInt());
             health = Health.of(Health.State.JOINING, "in safe mode until DataNodes have reported all blocks");
         } else if (live < storage) {
             health = Health.of(Health.State.MENDING, "it hears %d of %d DataNodes".formatted(live, storage));
@@ -118,29 +114,6 @@ public final class NameNodeDaemon implements Daemon {
             health = Health.UP;
         }
         return leads ? health.leading() : health;
-    }
-
-    /**
-     * A standby reads only finished segments of the log. While files come and go it would lag for ever, waiting for
-     * reports of blocks that the leader has since deleted. If catching up does not help, reports were lost, and a
-     * restart makes every DataNode send its own again.
-     */
-    private void hurry() throws IOException {
-        if (System.nanoTime() - hurriedNanos < BETWEEN_HURRIES.toNanos() && !hopeless()) {
-            return;
-        }
-        hurriedNanos = System.nanoTime();
-        if (peers.count(Role.NAMENODE, other -> other.leader() && other.serves()) == 0) {
-            hurries = 0;
-        } else if (hopeless()) {
-            throw new IOException("it stays in safe mode, though the leader has all blocks");
-        } else if (new EditLog(site, peers).finishSegment()) {
-            hurries++;
-        }
-    }
-
-    private boolean hopeless() {
-        return hurries > site.layout().patience().multipliedBy(6).dividedBy(BETWEEN_HURRIES);
     }
 
     @Override
