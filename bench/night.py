@@ -8,9 +8,11 @@ import collections
 import json
 import statistics
 import sys
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import batch
 import engine
@@ -21,6 +23,7 @@ TODAY = "ts >= TIMESTAMP_NTZ '2026-12-29 00:00:00'"
 
 def add_options(parser):
     parser.add_argument("--queries", type=int, default=200)
+    parser.add_argument("--warm-up", type=int, default=10, metavar="N", help="untimed queries first, on a cluster")
     parser.add_argument("--day-load", action="store_true", help="append the newest day first, and count its time")
     parser.add_argument("--loads-beside", action="store_true", help="keep loading transfers while the night runs")
     parser.add_argument("--kill", nargs="+", choices=machine.VICTIMS, default=[], help="whose machine dies halfway")
@@ -98,6 +101,7 @@ class Nights:
         return Timing(*zip(*(self._time_once(f"{name}-{number}", folder, words, victim) for number in numbers)))
 
     def _time_once(self, name, folder, words, victim):
+        self._warm_up(words)
         version = self.system.run("load", f"transfers={self.transfers}")["version"]
         doomed = victim and machine.choose(self.system, self.options, victim)
         out = self.record.folder / name
@@ -132,6 +136,14 @@ class Nights:
             f"{rows / 1e6:,.1f} M rows, at most {overrun:.2f} x an estimate; {reruns} reruns; {len(loads)} loads beside",
         )
         return seconds, rows
+
+    def _warm_up(self, words):
+        """A cluster's first night, or its first after a fault, would otherwise pay alone for cold JVMs."""
+        options = self.options
+        if options.warm_up and (options.machines or options.home or options.connect):
+            with tempfile.TemporaryDirectory() as folder:
+                batch.write_batch(Path(folder, "batch"), options.warm_up, options.seed)
+                self.system.run("night", Path(folder, "batch"), "--out", Path(folder, "out"), *words)
 
     def _keep_loading(self, loads, ended):
         """Each of these doubles the newest day's transfers, so a query that strayed from its version would be wrong."""
