@@ -63,6 +63,9 @@ public final class Placement {
         Worker owner;
         List<Taken> sealed;
 
+        /** What repeating it would fetch. */
+        long sealedRows;
+
         /** The attempt whose output stands, as far as is known here. */
         Attempt sealer;
 
@@ -175,7 +178,7 @@ public final class Placement {
         startedMillis = startedMillis == 0 ? cluster.millis() : startedMillis;
         Seat seat = seats[attempt.seat()];
         // A sealed seat is asked for after a loss, and all that was lost must be owed before the slack is judged.
-        if (seat.sealed != null || cluster.millis() - reapedMillis >= REAP_EVERY_MILLIS) {
+        if (seat.sealed != null && !workers.containsKey(attempt) || cluster.millis() - reapedMillis >= REAP_EVERY_MILLIS) {
             reap();
         }
         if (revoked.contains(attempt)) {
@@ -281,8 +284,7 @@ public final class Placement {
         Set<String> executors = cluster.executors();
         return Arrays.stream(seats)
                 .filter(seat -> seat.sealed != null && !executors.contains(seat.sealer.executor()))
-                .flatMap(seat -> seat.sealed.stream().map(Taken::lot).distinct())
-                .mapToLong(Lot::rows)
+                .mapToLong(seat -> seat.sealedRows)
                 .sum();
     }
 
@@ -417,6 +419,7 @@ public final class Placement {
 
     private Answer seal(Worker worker, Seat seat) {
         seat.sealed = worker.taken;
+        seat.sealedRows = worker.taken.stream().map(Taken::lot).distinct().mapToLong(Lot::rows).sum();
         seat.sealer = worker.attempt;
         unsealed--;
         return dismiss(worker, new Answer.Done());

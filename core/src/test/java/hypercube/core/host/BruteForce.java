@@ -2,7 +2,9 @@ package hypercube.core.host;
 
 import hypercube.core.query.Atom;
 import hypercube.core.query.Query;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -37,9 +39,10 @@ public final class BruteForce {
             answer.merge(problem.digest(tuple), 1L, Long::sum);
             return ++tuples < MAX_TUPLES;
         }
+        long[][] demands = demands(atom);
         for (Row row : problem.tables().get(query.atom(atom).source())) {
             chosen[atom] = row;
-            boolean joins = agrees(atom) && problem.filters().get(atom).test(row) && passes(atom);
+            boolean joins = meets(row, demands) && problem.filters().get(atom).test(row) && passes(atom);
             if (++tries > MAX_TRIES || joins && !extend(atom + 1)) {
                 return false;
             }
@@ -47,14 +50,24 @@ public final class BruteForce {
         return true;
     }
 
-    private boolean agrees(int atom) {
+    /** The pairs of a column and the word that the earlier atoms demand in it. */
+    private long[][] demands(int atom) {
+        List<long[]> demands = new ArrayList<>();
         for (Atom.Key key : query.atom(atom).keys()) {
             int first = 0;
             while (!query.atom(first).holds(key.variable())) {
                 first++;
             }
-            if (tuple.word(atom, key.column())
-                    != tuple.word(first, query.atom(first).column(key.variable()))) {
+            if (first < atom) {
+                demands.add(new long[] {key.column(), tuple.word(first, query.atom(first).column(key.variable()))});
+            }
+        }
+        return demands.toArray(long[][]::new);
+    }
+
+    private static boolean meets(Row row, long[][] demands) {
+        for (long[] demand : demands) {
+            if (row.word((int) demand[0]) != demand[1]) {
                 return false;
             }
         }
