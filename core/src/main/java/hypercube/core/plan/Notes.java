@@ -115,16 +115,23 @@ final class Notes {
             notes.add("%,d more heavy values are split likewise."
                     .formatted(buckets.splits().size() - named));
         }
-        for (int slot = 0; slot < tally(sides.get(0)).slots().length && named < MAX_NAMED; slot++) {
-            boolean weighed = buckets.bySlot().length == tally(sides.get(0)).slots().length;
-            if (weighed
-                    && shares.rows() > COSTLY_ROWS / 10
-                    && buckets.bySlot()[slot] >= 0
-                    && fraction(heaviest(sides, slot), slot) > 0.01) {
-                notes.add(describe(sides, slot) + ": it fits one bucket, which gets fewer other values.");
-                named++;
-            }
+        boolean weighed = buckets.bySlot().length == tally(sides.get(0)).slots().length;
+        if (weighed && shares.rows() > COSTLY_ROWS / 10) {
+            sides.stream()
+                    .flatMapToInt(this::heavySlots)
+                    .filter(slot -> buckets.bySlot()[slot] >= 0)
+                    .sorted()
+                    .distinct()
+                    .limit(MAX_NAMED - named)
+                    .forEach(slot ->
+                            notes.add(describe(sides, slot) + ": it fits one bucket, which gets fewer other values."));
         }
+    }
+
+    private IntStream heavySlots(Cuts.Side side) {
+        long[] slots = tally(side).slots();
+        double least = Math.max(0.05 * shares.load(), 0.01 * facts.profile(atom(side)).rows());
+        return IntStream.range(0, slots.length).filter(slot -> slots[slot] > least);
     }
 
     private String describe(List<Cuts.Side> sides, int slot) {
@@ -146,10 +153,7 @@ final class Notes {
     }
 
     private double fraction(Cuts.Side side, int slot) {
-        long rows = tally(side).slots()[slot];
-        return rows < 0.05 * shares.load()
-                ? 0
-                : rows / facts.profile(atom(side)).rows();
+        return tally(side).slots()[slot] / facts.profile(atom(side)).rows();
     }
 
     private Tally tally(Cuts.Side side) {
