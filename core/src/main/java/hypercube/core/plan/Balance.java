@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -53,16 +54,23 @@ final class Balance {
         double heaviest = Arrays.stream(totals).max().orElseThrow();
         double bestLimit = heaviest;
         double bestScore = Double.POSITIVE_INFINITY;
-        for (double limit = FINEST_PIECE * mean; limit < heaviest * COARSER && heavy.length > 0; limit *= COARSER) {
-            List<Pieces> pieces = cut(heavy, limit);
+        double[] limits = DoubleStream.iterate(
+                        FINEST_PIECE * mean,
+                        limit -> limit < heaviest * COARSER && heavy.length > 0,
+                        limit -> limit * COARSER)
+                .toArray();
+        // The coarsest first: fine pieces are slow to deal, and their copies alone often rule them out.
+        for (int at = limits.length - 1; at >= 0; at--) {
+            List<Pieces> pieces = cut(heavy, limits[at]);
             double copies = pieces.stream()
                     .mapToDouble(some -> some.count * some.weight - totals[some.slot])
                     .sum();
-            double most = Math.max(mean + copies / share, deal(pieces).excess + mean);
-            double score = most + PIECE_PENALTY * pieces.get(0).weight;
-            if (score < bestScore) {
+            double penalty = PIECE_PENALTY * pieces.get(0).weight;
+            double least = mean + copies / share + penalty;
+            double score = least > bestScore ? least : Math.max(least, deal(pieces).excess + mean + penalty);
+            if (score <= bestScore) {
                 bestScore = score;
-                bestLimit = limit;
+                bestLimit = limits[at];
             }
         }
         return within(bestLimit);

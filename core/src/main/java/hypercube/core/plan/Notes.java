@@ -130,7 +130,8 @@ final class Notes {
 
     private IntStream heavySlots(Cuts.Side side) {
         long[] slots = tally(side).slots();
-        double least = Math.max(0.05 * shares.load(), 0.01 * facts.profile(atom(side)).rows());
+        double least =
+                Math.max(0.05 * shares.load(), 0.01 * facts.profile(atom(side)).rows());
         return IntStream.range(0, slots.length).filter(slot -> slots[slot] > least);
     }
 

@@ -178,7 +178,8 @@ public final class Placement {
         startedMillis = startedMillis == 0 ? cluster.millis() : startedMillis;
         Seat seat = seats[attempt.seat()];
         // A sealed seat is asked for after a loss, and all that was lost must be owed before the slack is judged.
-        if (seat.sealed != null && !workers.containsKey(attempt) || cluster.millis() - reapedMillis >= REAP_EVERY_MILLIS) {
+        if (seat.sealed != null && !workers.containsKey(attempt)
+                || cluster.millis() - reapedMillis >= REAP_EVERY_MILLIS) {
             reap();
         }
         if (revoked.contains(attempt)) {
@@ -419,7 +420,11 @@ public final class Placement {
 
     private Answer seal(Worker worker, Seat seat) {
         seat.sealed = worker.taken;
-        seat.sealedRows = worker.taken.stream().map(Taken::lot).distinct().mapToLong(Lot::rows).sum();
+        seat.sealedRows = worker.taken.stream()
+                .map(Taken::lot)
+                .distinct()
+                .mapToLong(Lot::rows)
+                .sum();
         seat.sealer = worker.attempt;
         unsealed--;
         return dismiss(worker, new Answer.Done());

@@ -59,7 +59,9 @@ public final class BruteForce {
                 first++;
             }
             if (first < atom) {
-                demands.add(new long[] {key.column(), tuple.word(first, query.atom(first).column(key.variable()))});
+                demands.add(new long[] {
+                    key.column(), tuple.word(first, query.atom(first).column(key.variable()))
+                });
             }
         }
         return demands.toArray(long[][]::new);
