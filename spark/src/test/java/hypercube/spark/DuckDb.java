@@ -1,19 +1,26 @@
 package hypercube.spark;
 
-import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.duckdb.DuckDBConnection;
 
 /** An oracle that shares no code with Spark or with us. */
 public final class DuckDb implements AutoCloseable {
-    private static final int TIMEOUT_SECONDS = 300;
-
-    private final Connection connection;
+    private final DuckDBConnection connection;
+    private final Duration patience;
 
     public DuckDb(int threads) throws SQLException {
-        connection = DriverManager.getConnection("jdbc:duckdb:");
+        this(threads, Duration.ofMinutes(5));
+    }
+
+    /** @param patience a query that takes longer fails */
+    public DuckDb(int threads, Duration patience) throws SQLException {
+        this.connection = (DuckDBConnection) DriverManager.getConnection("jdbc:duckdb:");
+        this.patience = patience;
         execute("SET threads = %d; SET memory_limit = '4GB'; SET TimeZone = 'UTC'".formatted(threads));
-        execute("SET temp_directory = 'target/duckdb'");
+        execute("SET temp_directory = ''");
         execute("SET default_null_order = 'nulls_first_on_asc_last_on_desc'");
     }
 
@@ -23,9 +30,20 @@ public final class DuckDb implements AutoCloseable {
         }
     }
 
+    public void createText(String table, List<String> columns, List<List<String>> rows) throws SQLException {
+        execute("CREATE OR REPLACE TABLE %s (%s STRING)".formatted(table, String.join(" STRING, ", columns)));
+        try (var appender = connection.createAppender(DuckDBConnection.DEFAULT_SCHEMA, table)) {
+            for (var row : rows) {
+                appender.beginRow();
+                for (String text : row) appender.append(text);
+                appender.endRow();
+            }
+        }
+    }
+
     public Answer answer(String sql) throws SQLException {
         try (var statement = connection.createStatement()) {
-            statement.setQueryTimeout(TIMEOUT_SECONDS);
+            statement.setQueryTimeout((int) patience.toSeconds());
             return Answer.of(statement.executeQuery(sql));
         }
     }

@@ -5,6 +5,8 @@ import java.util.TreeMap;
 
 /** All that decides an answer: the tables, the settings and the query. */
 record Case(Database database, Map<String, String> settings, Query query) {
+    static final String ZONE = "spark.sql.session.timeZone";
+
     private static final String ANSI = "spark.sql.ansi.enabled";
 
     static Case draw(Dice dice, Database database) {
@@ -25,6 +27,7 @@ record Case(Database database, Map<String, String> settings, Query query) {
             if (dice.chance(0.15)) settings.put("spark.hypercube." + means, "false");
         }
         if (dice.chance(0.4)) settings.put("spark.hypercube.share", "true");
+        if (dice.chance(0.15)) settings.put(ZONE, dice.pick("Europe/London", "Pacific/Kiritimati"));
         if (dice.chance(0.15)) settings.put(ANSI, "false");
         if (dice.chance(0.5)) settings.put("spark.sql.adaptive.enabled", "false");
         if (dice.chance(0.3)) settings.put("spark.sql.autoBroadcastJoinThreshold", "-1");
@@ -50,7 +53,7 @@ record Case(Database database, Map<String, String> settings, Query query) {
         for (Table table : database.tables()) {
             if (!query.sql().contains(table.name())) continue;
             script.append("-- held as %s in %d partitions\n".formatted(table.storage(), table.partitions()));
-            script.append("CREATE OR REPLACE TEMP VIEW %s AS %s;\n".formatted(table.name(), table.sql(Type::spark)));
+            script.append("CREATE OR REPLACE TEMP VIEW %s AS %s;\n".formatted(table.name(), table.sql()));
         }
         settings.forEach((name, value) -> script.append("SET %s = %s;\n".formatted(name, value)));
         return script.append(query.sql()).append(";\n").toString();

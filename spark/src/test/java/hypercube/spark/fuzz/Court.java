@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ import org.apache.spark.sql.types.StructType;
  * joins decide, since it is Spark's meaning of the query that the engine must keep.
  */
 final class Court implements AutoCloseable {
-    static final int MOST_ROWS = 5000;
+    static final int MOST_ROWS = 5000 + Database.LARGEST_TABLE;
 
     /** Now and then Spark decides anyway, lest the engine share a meaning with DuckDB that is not Spark's. */
     private static final int SPOT_CHECK_PERIOD = 16;
@@ -37,7 +38,7 @@ final class Court implements AutoCloseable {
     private static final StructType TEXT = StructType.fromDDL(String.join(" STRING, ", Table.COLUMNS) + " STRING");
 
     private final SparkSession spark = LocalSpark.session(Map.of("spark.sql.shuffle.partitions", 2));
-    private final DuckDb duckDb = new DuckDb(1);
+    private final DuckDb duckDb = new DuckDb(1, Duration.ofSeconds(5));
     private final Path scratch = Files.createTempDirectory("fuzz");
     private final Map<String, Table> loaded = new HashMap<>();
 
@@ -63,6 +64,7 @@ final class Court implements AutoCloseable {
             return mayRaise(trial.query(), error) ? new Verdict.Undefined() : failure(error);
         } finally {
             trial.settings().keySet().forEach(spark.conf()::unset);
+            spark.conf().set(Case.ZONE, "UTC");
         }
     }
 
@@ -150,7 +152,9 @@ final class Court implements AutoCloseable {
     private void load(Database database) throws SQLException, IOException {
         for (Table table : database.tables()) {
             if (table == loaded.put(table.name(), table)) continue;
-            duckDb.execute("CREATE OR REPLACE TABLE %s AS %s".formatted(table.name(), table.sql(Type::duckDb)));
+            duckDb.createText("text", Table.COLUMNS, table.rows());
+            duckDb.execute("CREATE OR REPLACE TABLE %s AS SELECT %s FROM text"
+                    .formatted(table.name(), String.join(", ", table.decoders(Type::duckDb))));
             var text = table.rows().stream().map(row -> RowFactory.create(row.toArray()));
             var rows = spark.createDataFrame(text.toList(), TEXT)
                     .selectExpr(table.decoders(Type::spark).toArray(String[]::new));

@@ -11,9 +11,14 @@ import java.util.stream.IntStream;
  *
  * @param keys the kind of columns a and b
  * @param minorKeys the kind of column c, which has very few values
+ * @param fanOut the most rows of one table that have the same key
  */
-record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tables) {
-    private static final double LARGEST_PAIRWISE_JOIN = 2e7;
+record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tables, int fanOut) {
+    /** Raise it to reach what only large inputs do: samples, several chunks, radix partitions, false key matches. */
+    static final int LARGEST_TABLE = Integer.getInteger("fuzz.rows", 400);
+
+    private static final double LARGEST_PAIRWISE_JOIN = 125.0 * LARGEST_TABLE * LARGEST_TABLE;
+    private static final double HUB_ROWS = 400;
 
     private enum Skew {
         NONE,
@@ -26,8 +31,8 @@ record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tab
 
     static Database draw(Dice dice) {
         var minorKeys = dice.chance(0.3) ? Keys.BOOLEANS : Keys.draw(dice);
-        var kinds = new Database(Keys.draw(dice), minorKeys, Measure.draw(dice), Measure.draw(dice), List.of());
-        int rows = dice.magnitude(6, 400);
+        var kinds = new Database(Keys.draw(dice), minorKeys, Measure.draw(dice), Measure.draw(dice), List.of(), 0);
+        int rows = dice.magnitude(LARGEST_TABLE / 60, LARGEST_TABLE);
         var skew = dice.pick(Skew.values());
         int values = Math.max(2, skew == Skew.PERMUTATION ? rows / 4 : rows / dice.between(1, 6));
         return kinds.withTables(IntStream.range(0, dice.between(1, 3))
@@ -39,7 +44,15 @@ record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tab
     }
 
     Database withTables(List<Table> tables) {
-        return new Database(keys, minorKeys, x, y, tables);
+        var counts = new HashMap<String, Integer>();
+        for (Table table : tables) {
+            for (var row : table.rows()) {
+                counts.merge(table.name() + " a " + row.get(1), 1, Integer::sum);
+                counts.merge(table.name() + " b " + row.get(2), 1, Integer::sum);
+            }
+        }
+        return new Database(
+                keys, minorKeys, x, y, tables, counts.values().stream().reduce(2, Math::max));
     }
 
     Measure measure(String column) {
@@ -57,14 +70,6 @@ record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tab
 
     /** How many atoms a connected join may have, if the oracles, which join pairs, are to finish soon. */
     int mostAtoms() {
-        var counts = new HashMap<String, Integer>();
-        for (Table table : tables) {
-            for (var row : table.rows()) {
-                counts.merge(table.name() + " a " + row.get(1), 1, Integer::sum);
-                counts.merge(table.name() + " b " + row.get(2), 1, Integer::sum);
-            }
-        }
-        int fanOut = counts.values().stream().reduce(2, Math::max);
         return 1 + (int) (Math.log(LARGEST_PAIRWISE_JOIN / mostRows()) / Math.log(fanOut));
     }
 
@@ -104,13 +109,14 @@ record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tab
     private static int[] drawEdge(Dice dice, int id, int values, Skew skew) {
         int from = dice.between(0, values - 1);
         int to = dice.between(0, values - 1);
-        boolean heavy = dice.chance(0.3);
+        double hub = Math.min(0.3, HUB_ROWS / values);
+        boolean heavy = dice.chance(hub);
         return switch (skew) {
             case NONE -> new int[] {from, to};
-            case PERMUTATION -> new int[] {id, heavy ? id : id ^ 1};
+            case PERMUTATION -> new int[] {id, dice.chance(0.3) ? id : id ^ 1};
             case POWER_LAW -> new int[] {dice.magnitude(1, values) - 1, dice.magnitude(1, values) - 1};
             case HUB_IN -> new int[] {from, heavy ? 0 : to};
-            case HUB_BOTH_WAYS -> new int[] {dice.chance(0.2) ? 1 : from, heavy ? 1 : to};
+            case HUB_BOTH_WAYS -> new int[] {dice.chance(Math.min(0.2, hub)) ? 1 : from, heavy ? 1 : to};
             case HEAVY_PAIR -> heavy ? new int[] {id % 2, 1 - id % 2} : new int[] {from, to};
         };
     }

@@ -23,7 +23,7 @@ final class Fuzzer {
     private static final int SEEDS_PER_DATABASE = 20;
 
     private static final int REPRODUCTIONS_PER_KIND = Integer.getInteger("fuzz.reproductions", 1);
-    private static final int SEEDS_PER_PROGRESS_LINE = 500;
+    private static final int SEEDS_PER_PROGRESS_LINE = 250;
 
     private final Map<String, Integer> tally = new ConcurrentSkipListMap<>();
     private final AtomicLong nextDatabase;
@@ -91,6 +91,12 @@ final class Fuzzer {
     }
 
     private static void reproduce(Court court, long seed, Case trial, Failed failure) {
+        if (Database.LARGEST_TABLE > 1000) {
+            System.out.printf(
+                    "== Seed %d: %s%n%s%n%s%n==%n",
+                    seed, failure.detail(), trial.settings(), trial.query().sql());
+            return;
+        }
         var latest = new Failed[] {failure};
         var small = Shrinker.shrink(trial, candidate -> {
             try {

@@ -29,7 +29,9 @@ record Measure(
 
     private static final String NUMBER = "($)";
     private static final DateTimeFormatter MICROS = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS");
-    private static final LocalDateTime NOON = LocalDateTime.of(2026, 12, 29, 12, 0);
+
+    /** Two days before the clocks go back in London. */
+    private static final LocalDateTime NOON = LocalDateTime.of(2026, 10, 23, 12, 0);
 
     private static final List<Measure> ALL = List.of(
             number(List.of(Type.INT, Type.BIGINT, Type.exact("SMALLINT")), "0", "1"),

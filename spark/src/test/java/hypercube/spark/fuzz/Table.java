@@ -26,13 +26,13 @@ record Table(String name, List<Type> types, List<List<String>> rows, Storage sto
                 .toList();
     }
 
-    /** A query that gives the whole table. */
-    String sql(Function<Type, String> dialect) {
+    /** A Spark query that gives the whole table. */
+    String sql() {
         var values = rows.stream()
                 .map(row -> row.stream().map(Table::literal).collect(joining(", ", "(", ")")))
                 .collect(joining(",\n  "));
         return "SELECT %s FROM (VALUES\n  %s) AS v(%s)"
-                .formatted(String.join(", ", decoders(dialect)), values, String.join(", ", COLUMNS));
+                .formatted(String.join(", ", decoders(Type::spark)), values, String.join(", ", COLUMNS));
     }
 
     private static String literal(String text) {
