@@ -19,6 +19,7 @@ private[spark] final class Desk private (val context: SparkContext) extends Spar
   private[round] val residents = new Residents(this)
 
   private[round] val traffic = new Traffic
+  private[round] val laggards = new Laggards(scheduler)
 
   private val dispatchers = TrieMap.empty[Int, WeakReference[Dispatcher]]
   private val atEnd = TrieMap.empty[Long, List[Runnable]]

@@ -5,6 +5,7 @@ import java.util.concurrent.{LinkedBlockingQueue, TimeUnit}
 import scala.collection.concurrent.TrieMap
 import scala.collection.mutable
 import scala.concurrent.ExecutionContext
+import scala.concurrent.duration.Deadline
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
@@ -23,7 +24,11 @@ import org.apache.spark.storage.StorageLevel
  * memory, where later passes reach it by a message. Whatever such a message fails to do, tasks do.
  */
 private final class Inputs(session: SparkSession, desk: Desk, round: Int, block: Block, share: Boolean) extends Passes {
-  private final class Opened(val scan: RDD[Rows], val keeping: Keeping, val homes: TrieMap[Int, String])
+  private final class Opened(val scan: RDD[Rows], val keeping: Keeping, val resident: Option[Resident]) {
+
+    /** By split, the executor that has it in memory. */
+    val homes: TrieMap[Int, String] = resident.fold(TrieMap.empty[Int, String])(_.homes)
+  }
 
   private val opened = block.sources.map(open)
   private val readings = block.sources.indices.map { source =>
@@ -72,14 +77,22 @@ private final class Inputs(session: SparkSession, desk: Desk, round: Int, block:
         opened(source).homes(split - readings(source).firstSplit) = ran.executor
       }
     }
-    val byHome = missing.toArray.groupBy { split =>
-      val source = wanted.sourceOf(split)
-      opened(source).homes.get(split - readings(source).firstSplit)
+    def askHomes(): Unit = {
+      val byHome = missing.toArray.groupBy { split =>
+        val source = wanted.sourceOf(split)
+        opened(source).homes.get(split - readings(source).firstSplit).filterNot(desk.laggards.has)
+      }
+      await(byHome.collect { case (Some(home), splits) => home -> Order.Run(bytes, splits) })(accept)
     }
-    askHomes(byHome.collect { case (Some(home), splits) => home -> Order.Run(bytes, splits) })(accept)
+    askHomes()
+    val residents = missing.toSeq.map(wanted.sourceOf).distinct.flatMap(opened(_).resident)
+    if (residents.nonEmpty) {
+      residents.foreach(_.settle())
+      askHomes()
+    }
     if (missing.nonEmpty) {
       // Replies are read on this thread, since the scheduler's has every other query to serve.
-      desk.context.runJob(scan, Inputs.inTask(bytes), missing.toSeq).foreach(accept)
+      desk.context.runJob(avoidingLaggards(missing.toSeq), Inputs.inTask(bytes), missing.toSeq).foreach(accept)
     }
     result
   }
@@ -90,33 +103,48 @@ private final class Inputs(session: SparkSession, desk: Desk, round: Int, block:
     if (families.nonEmpty) desk.tellAll(Order.Evict(families))
   }
 
-  private def askHomes(orders: Map[String, Order])(accept: Array[Byte] => Unit): Unit = {
+  /** Returns when each executor has answered, died, or fallen far behind the rest. */
+  private def await(orders: Map[String, Order])(accept: Array[Byte] => Unit): Unit = {
     val replies = new LinkedBlockingQueue[(String, Try[Array[Byte]])]
     val awaited = mutable.Set.from(orders.keys)
+    val start = Deadline.now
+    var overdue: Option[Deadline] = None
     for ((home, order) <- orders) {
       desk.ask(home, order).onComplete(reply => replies.put(home -> reply))(ExecutionContext.parasitic)
     }
     while (awaited.nonEmpty) {
+      if (overdue.isEmpty && 4 * awaited.size <= orders.size)
+        overdue = Some(start + Laggards.patience(Deadline.now - start))
       Option(replies.poll(Inputs.PollMillis, TimeUnit.MILLISECONDS)) match {
         case Some((home, reply)) => if (awaited.remove(home)) reply.foreach(accept)
         case None if desk.context.isStopped => throw new IllegalStateException("Spark was stopped")
+        case None if overdue.exists(_.isOverdue()) =>
+          awaited.foreach(desk.laggards.add)
+          awaited.clear()
         case None => awaited.filterInPlace(desk.scheduler.executors)
       }
     }
   }
 
+  private def avoidingLaggards(splits: Seq[Int]): RDD[Rows] =
+    if (!desk.laggards.nonEmpty) scan
+    else {
+      val others = Iterator.continually(desk.laggards.others.values.map(_._2)).takeWhile(_.nonEmpty).flatten
+      new Placed(scan, splits.zip(others.map(Seq(_))).toMap)
+    }
+
   private def open(source: Source): Opened = Option.when(share)(desk.residents.of(session, source)).flatten match {
     case Some(resident) =>
       resident.settle()
       val columns = source.scanned.map(column => resident.columns.indexOf(column.name))
-      new Opened(resident.scan, Keeping.Shared(resident.scan.id, columns), resident.homes)
+      new Opened(resident.scan, Keeping.Shared(resident.scan.id, columns), Some(resident))
     case None =>
       val scan = Scans.rows(session, source.plan, source.scanned, source.hint)
-      if (Scans.isPlain(source.plan)) new Opened(scan, Keeping.ForRound(scan.id), TrieMap.empty)
+      if (Scans.isPlain(source.plan)) new Opened(scan, Keeping.ForRound(scan.id), None)
       else {
         // What cannot be repeated is cut off from its lineage, so that losing it fails the query.
         if (Scans.isRepeatable(source.plan)) scan.persist(StorageLevel.MEMORY_AND_DISK) else scan.localCheckpoint()
-        new Opened(scan, Keeping.BySpark, TrieMap.empty)
+        new Opened(scan, Keeping.BySpark, None)
       }
   }
 }

@@ -9,7 +9,7 @@ import hypercube.core.tile.Rows
 import hypercube.spark.columns.Words
 import hypercube.spark.recognise.Source
 import hypercube.spark.site.{Order, Site}
-import org.apache.spark.{Partition, TaskContext}
+import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
@@ -22,48 +22,52 @@ private final class Resident(desk: Desk, val snapshot: String, val columns: Seq[
 
   private val settling = new ReentrantLock
 
-  /** Scans the splits that have no living home. Queries that come meanwhile wait, and do not scan them too. */
+  /** Scans the splits that have no home, or a dead or lagging one. Queries that come meanwhile do not scan them too. */
   def settle(): Unit = {
     settling.lockInterruptibly()
     try {
       val alive = desk.scheduler.executors
-      val homeless = scan.partitions.indices.filterNot(homes.get(_).exists(alive))
-      val family = scan.id
+      homes.filterInPlace((_, home) => alive(home) && !desk.laggards.has(home))
+      val homeless = scan.partitions.indices.filterNot(homes.contains)
       if (homeless.nonEmpty) {
         desk.context.runJob(
           new Placed(scan, evenly(homeless)),
-          (task: TaskContext, rows: Iterator[Rows]) => Site.here.keep(family, task.partitionId(), rows),
+          Resident.keep(scan.id),
           homeless,
-          (index: Int, executor: String) => homes(homeless(index)) = executor
-        )
+          (index: Int, executor: String) => homes(homeless(index)) = executor)
       }
     } finally settling.unlock()
   }
 
   /** Every pass waits for the executor with the most splits, so evenness comes before nearness to the files. */
-  private def evenly(splits: Seq[Int]): Map[Int, String] = {
-    val executors = desk.scheduler.locations
-    val counts = mutable.Map.from(executors.keys.map(executor => executor -> homes.values.count(_ == executor)))
-    val fair = (scan.partitions.length - 1) / math.max(1, executors.size) + 1
-    val byHost = executors.keys.groupBy(executors(_)._1)
-    def give(split: Int, executor: String) = {
-      counts(executor) += 1
-      split -> executors(executor)._2
+  private def evenly(splits: Seq[Int]): Map[Int, Seq[String]] = {
+    val executors = desk.laggards.others
+    val held = homes.values.groupMapReduce(identity)(_ => 1)(_ + _)
+    val counts = mutable.Map.from(executors.keys.map(executor => executor -> held.getOrElse(executor, 0)))
+    val emptiest =
+      counts.values.minOption.fold(Seq.empty[String])(least => counts.keys.filter(counts(_) == least).toSeq)
+    if (emptiest.size >= 2 * splits.size) {
+      // After a loss, each split takes the first free slot among executors that no other split may take.
+      emptiest.zipWithIndex.groupMap { case (_, at) => splits(at % splits.size) }(next => executors(next._1)._2)
+    } else {
+      val fair = (scan.partitions.length - 1) / math.max(1, executors.size) + 1
+      val byHost = executors.keys.groupBy(executors(_)._1)
+      def give(split: Int, executor: String) = {
+        counts(executor) += 1
+        split -> Seq(executors(executor)._2)
+      }
+      val near = splits.flatMap { split =>
+        val holders = desk.scheduler.preferredHosts(scan, split)
+        holders.flatMap(byHost.getOrElse(_, Nil)).minByOption(counts).filter(counts(_) < fair).map(give(split, _))
+      }.toMap
+      near ++ splits.filterNot(near.contains).flatMap(split => counts.keys.minByOption(counts).map(give(split, _)))
     }
-    val near = splits.flatMap { split =>
-      val holders = desk.scheduler.preferredHosts(scan, split)
-      holders.flatMap(byHost.getOrElse(_, Nil)).minByOption(counts).filter(counts(_) < fair).map(give(split, _))
-    }.toMap
-    near ++ splits.filterNot(near.contains).flatMap(split => counts.keys.minByOption(counts).map(give(split, _)))
   }
 }
 
-/** The same rows, with the executor that each split should be computed on. */
-private final class Placed(scan: RDD[Rows], @transient private val locations: Map[Int, String])
-    extends RDD[Rows](scan) {
-  override protected def getPartitions: Array[Partition] = firstParent[Rows].partitions
-  override protected def getPreferredLocations(split: Partition): Seq[String] = locations.get(split.index).toSeq
-  override def compute(split: Partition, task: TaskContext): Iterator[Rows] = firstParent[Rows].iterator(split, task)
+private object Resident {
+  private def keep(family: Int): (TaskContext, Iterator[Rows]) => String =
+    (task, rows) => Site.here.keep(family, task.partitionId(), rows)
 }
 
 private final class Residents(desk: Desk) {

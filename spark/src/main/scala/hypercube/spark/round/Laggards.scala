@@ -1,0 +1,30 @@
+package hypercube.spark.round
+
+import scala.collection.concurrent.TrieMap
+import scala.concurrent.duration._
+
+import org.apache.spark.sql.hypercube.Scheduler
+
+/** Executors that are alive and crawl. For a while, the splits that they held are scanned elsewhere. */
+private final class Laggards(scheduler: Scheduler) {
+  private val shunned = TrieMap.empty[String, Deadline]
+
+  def add(executor: String): Unit = shunned(executor) = Laggards.Shunned.fromNow
+
+  def has(executor: String): Boolean = shunned.get(executor).exists(_.hasTimeLeft())
+
+  def nonEmpty: Boolean = shunned.filterInPlace((_, until) => until.hasTimeLeft()).nonEmpty
+
+  /** The other executors, or all if there are no others, as [[Scheduler.locations]] gives them. */
+  def others: Map[String, (String, String)] = {
+    val all = scheduler.locations
+    Some(all.filterNot(executor => has(executor._1))).filter(_.nonEmpty).getOrElse(all)
+  }
+}
+
+private object Laggards {
+  private val Shunned = 1.minute
+
+  /** How long an executor may take over a pass that three quarters of them have finished in `usual`. */
+  def patience(usual: FiniteDuration): FiniteDuration = usual * 4 + 10.seconds
+}
