@@ -151,6 +151,10 @@ public final class Placement {
         return unsealed == 0;
     }
 
+    public synchronized boolean hasUnattendedWork() {
+        return sufficient.isEmpty() && !lots.unattended().isEmpty();
+    }
+
     public synchronized double progress() {
         return unsealed == 0 ? 1 : Math.min(1, (double) finishedSlices / Math.max(1, slices));
     }

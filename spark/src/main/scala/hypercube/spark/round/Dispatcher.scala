@@ -37,10 +37,12 @@ private final class Dispatcher(
   @volatile private var failure: Option[Array[Byte]] = None
 
   def answer(request: Request): Any = request match {
-    case Request.Claim(attempt, held, fetchMillis) =>
+    case Request.Claim(attempt, stage, held, fetchMillis) =>
       placement.claim(attempt, held.map(Int.box).toSet.asJava) match {
         case exhausted: Answer.Exhausted => refuse(exhausted.reason)
         case answer =>
+          val leavesWork = answer.isInstanceOf[Answer.Done] && placement.hasUnattendedWork
+          if (leavesWork || answer.isInstanceOf[Answer.Decline]) scheduler.holdBack(stage, attempt.task)
           claimed(fetchMillis)
           answer
       }

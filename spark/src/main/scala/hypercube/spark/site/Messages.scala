@@ -17,7 +17,7 @@ sealed trait Request extends Serializable
 object Request {
 
   /** Answered by the placement. `fetchMillis` is how long the attempt's last slice waited for its tiles. */
-  final case class Claim(attempt: Attempt, held: Array[Int], fetchMillis: Long) extends Request
+  final case class Claim(attempt: Attempt, stage: Int, held: Array[Int], fetchMillis: Long) extends Request
   final case class Failed(attempt: Attempt, cause: Option[Array[Byte]]) extends Request
   final case class StoppedEarly(attempt: Attempt) extends Request
 

@@ -52,10 +52,10 @@ final class RoundSite private[site] (val id: Int, site: Site) {
    * Asks for the next slice, leaves the lot of the last, and enters that of the next. All in one step, so that the
    * driver's idea of what is held here, and so the ledger, is never out of date.
    */
-  private[site] def claim(attempt: Attempt, last: Option[Int], fetchMillis: Long)(
+  private[site] def claim(attempt: Attempt, stage: Int, last: Option[Int], fetchMillis: Long)(
       open: Manifest => Delivery): (Answer, Option[Delivery]) =
     synchronized {
-      val answer = site.ask[Answer](id, Request.Claim(attempt, lots.keys.toArray, fetchMillis))
+      val answer = site.ask[Answer](id, Request.Claim(attempt, stage, lots.keys.toArray, fetchMillis))
       val next = PartialFunction.condOpt(answer) { case work: Answer.Work =>
         val held = lots.getOrElseUpdate(work.lot, new Held(open(work.manifest)))
         held.users += 1

@@ -94,7 +94,7 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
   @tailrec private def nextSlice(): Unit = {
     closeSlice()
     pulse()
-    val (answer, delivery) = round.claim(attempt, lot, fetchMillis)(open)
+    val (answer, delivery) = round.claim(attempt, task.stageId(), lot, fetchMillis)(open)
     fetchMillis = 0
     lot = PartialFunction.condOpt(answer) { case work: Answer.Work => work.lot }
     answer match {
@@ -108,7 +108,6 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
         nextSlice()
       case _: Answer.Done => done = true
       case _: Answer.Decline =>
-        Thread.sleep(Seat.DeclineMillis)
         Scheduler.decline(task)
       case other => throw new IllegalStateException(s"$attempt may not go on: $other")
     }
@@ -146,7 +145,6 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
 }
 
 private object Seat {
-  private val DeclineMillis = 10L
 
   /** One query may make a lost output again under a new stage, so stages tell apart only what is not SQL. */
   private def execution(task: TaskContext): Long =

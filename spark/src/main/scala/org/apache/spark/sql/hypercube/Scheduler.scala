@@ -1,9 +1,13 @@
 package org.apache.spark.sql.hypercube
 
+import java.util.concurrent.{CompletableFuture, ThreadLocalRandom, TimeUnit}
+
+import scala.collection.mutable.ArrayBuffer
+
 import org.apache.spark.{SparkContext, TaskContext}
 import org.apache.spark.executor.CommitDeniedException
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.{ExecutorCacheTaskLocation, TaskSchedulerImpl}
+import org.apache.spark.scheduler.{ExecutorCacheTaskLocation, Pool, SchedulingMode, TaskSchedulerImpl}
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
 
 /** What Spark's scheduler knows at this moment. Listeners hear it later, and may miss it. */
@@ -18,6 +22,36 @@ final class Scheduler(context: SparkContext) {
   def ended(tasks: Iterable[Long]): Set[Long] = context.taskScheduler match {
     case scheduler: TaskSchedulerImpl =>
       scheduler.synchronized(tasks.filterNot(scheduler.taskIdToExecutorId.contains).toSet)
+  }
+
+  /**
+   * Offers a stage no slot until just after one of its tasks has ended. Spark would otherwise give that task's slot
+   * straight back to the same stage, for ever, when it is another executor that the stage needs.
+   */
+  def holdBack(stage: Int, task: Long): Unit = {
+    val scheduler = context.taskScheduler
+    def release(pen: Pool, polls: Int): Unit = Scheduler.soon { () =>
+      if (polls > 0) release(pen, if (ended(Seq(task)).isEmpty) polls - 1 else 0)
+      else {
+        scheduler.synchronized {
+          pen.parent.removeSchedulable(pen)
+          pen.schedulableQueue.forEach(pen.parent.addSchedulable(_))
+        }
+        if (!context.isStopped) context.schedulerBackend.reviveOffers()
+      }
+    }
+    scheduler.synchronized {
+      for (tasks <- scheduler.rootPool.getSortedTaskSetQueue if tasks.stageId == stage) {
+        // In a pool that offers nothing, the stage still hears of lost executors.
+        val pen = new Pool(s"held back ${tasks.name}", SchedulingMode.FIFO, 0, 1) {
+          override def getSortedTaskSetQueue = ArrayBuffer.empty
+        }
+        tasks.parent.removeSchedulable(tasks)
+        tasks.parent.addSchedulable(pen)
+        pen.addSchedulable(tasks)
+        release(pen, Scheduler.MaxPolls)
+      }
+    }
   }
 
   /** Each executor's host, and the preferred location that names the executor. */
@@ -35,6 +69,12 @@ final class Scheduler(context: SparkContext) {
 }
 
 object Scheduler {
+  private val MaxPolls = 20
+
+  private def soon(work: Runnable): Unit =
+    CompletableFuture
+      .delayedExecutor(ThreadLocalRandom.current.nextLong(5, 15), TimeUnit.MILLISECONDS, _.run())
+      .execute(work)
 
   /** Ends a task so that Spark runs it again, and does not count a failure. */
   def decline(task: TaskContext): Nothing =
