@@ -1,0 +1,120 @@
+"""Acknowledged loads outlive any one machine. Each class has a cluster of its own, so they can run side by side."""
+
+import json
+import signal
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from local_cluster import TRIANGLES, LocalCluster, triangles
+
+
+class OnACluster(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.cluster = LocalCluster(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="hypercube-")))
+        cls.addClassCleanup(cls.cluster.run, "down")
+        cls.cluster.up("--machines=4", "--cores=1", "--memory=512m", "--set=gateway.memory=1g")
+        with cls.cluster.session() as spark:
+            cls.cluster.append(spark)
+
+    def load_and_read(self, avoiding=None):
+        with self.cluster.session(avoiding) as spark:
+            self.cluster.append(spark)
+            self.cluster.read_every_version(spark)
+
+    def read(self):
+        with self.cluster.session() as spark:
+            self.cluster.read_every_version(spark)
+
+
+class EmptyDisks(OnACluster):
+    def test_a_client_picks_a_version_and_reads_the_estimate_and_the_report(self):
+        spark = self.enterContext(self.cluster.session())
+        self.cluster.append(spark)
+        spark.sql("SET spark.hypercube.version=1")
+        estimate = json.loads(spark.sql("CALL explain(:sql)", {"sql": TRIANGLES}).first().estimate)
+        self.assertEqual(triangles(self.cluster.versions[1]), spark.sql(TRIANGLES).first()[0])
+        report = json.loads(spark.sql("CALL report()").first().report)
+        self.assertEqual((1, 1, 1), (estimate["version"], report["version"], report["shuffle_rounds"]))
+        self.assertLessEqual(report["shuffled_rows"], 1.5 * estimate["estimated_rows"])
+        self.assertEqual(4, len(self.cluster.processes(role="executor")))
+
+    def test_each_machine_in_turn_is_killed_and_wiped(self):
+        for machine in ("m1", "m2", "m3", "m4"):
+            self.cluster.kill(machine)
+            self.cluster.replace_disk(machine)
+            self.load_and_read()
+            self.cluster.up()
+        self.read()
+
+
+class OldDisksAndSilence(OnACluster):
+    def test_a_frozen_leader_is_replaced_and_rejoins(self):
+        machine = self.cluster.processes(role="namenode", leader=True)[0]["machine"]
+        frozen = self.cluster.processes(machine=machine)
+        self.cluster.send(signal.SIGSTOP, frozen)
+        self.load_and_read(avoiding=machine)
+        self.cluster.send(signal.SIGCONT, frozen)
+        self.cluster.up()
+
+    def test_an_old_disk_and_a_lagging_one_do_not_outvote_the_truth(self):
+        """Only m1 and m2 journal the last load. Then everything dies, m2 forgets it, and m1 is the last to return."""
+        self.cluster.kill("m2")
+        old = self.cluster.copy_disk("m2")
+        self.cluster.up()
+        self.cluster.kill("m3")
+        with self.cluster.session() as spark:
+            self.cluster.append(spark)
+        self.cluster.send(signal.SIGKILL, self.cluster.processes())
+        self.cluster.wait_until(lambda: not self.cluster.processes())
+        self.cluster.replace_disk("m2", by=old)
+
+        for machine in ("m2", "m3", "m4"):
+            self.cluster.run("start", machine)
+        self.cluster.wait_until(lambda: "missing coordinators" in str(self.cluster.run("status")["problems"]))
+        self.cluster.up()
+        self.read()
+
+
+class FullRestarts(OnACluster):
+    def test_files_that_a_power_loss_has_torn_are_replaced(self):
+        """These are the files that ZooKeeper and HDFS leave unsynced."""
+        self.cluster.run("down")
+        machines = self.cluster.disk("m1").parent
+        torn = [*machines.glob("*/zookeeper/*/snapshot.*"), *machines.glob("m1/namenode/*/fsimage_*[0-9]")]
+        self.assertGreaterEqual(len(torn), 4)
+        for file in torn:
+            file.write_bytes(b"")
+        self.cluster.up()
+        self.read()
+
+    def test_only_the_operator_formats_and_only_empty_disks(self):
+        file = self.cluster.folder / "home" / "cluster.conf"
+        self.assertEqual("BAD_OPTION", self.cluster.run("format", "--config", file, check=False)["error"]["code"])
+
+        running = self.cluster.processes()
+        self.cluster.run("down")
+        self.assertEqual([], [process for process in running if alive(process["pid"])])
+
+        for machine in ("m1", "m2", "m3", "m4"):
+            self.cluster.replace_disk(machine)
+            self.cluster.run("start", machine)
+        time.sleep(25)  # Longer than a majority waits for the absent.
+        self.assertEqual({"node"}, {process["role"] for process in self.cluster.processes()})
+
+        self.assertTrue(self.cluster.run("format", "--config", file)["whole"])
+        with self.cluster.session() as spark:
+            self.assertEqual([], spark.sql("CALL versions()").collect())
+
+
+def alive(pid):
+    try:
+        return bool(Path(f"/proc/{pid}/cmdline").read_bytes())
+    except OSError:
+        return False
+
+
+if __name__ == "__main__":
+    unittest.main(warnings="ignore")
