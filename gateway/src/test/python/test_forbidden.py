@@ -136,7 +136,7 @@ def test_variables_are_not_substituted(ann):
 def test_a_wrong_token_is_refused(gateway, ann, token):
     with pytest.raises(Exception, match="BAD_CREDENTIALS"):
         gateway.connect(token).sql("SELECT 1")
-    assert gateway.audit()[-1]["status"] == "refused"
+    assert any(line.get("code") == "BAD_CREDENTIALS" and "127.0.0.1" in line["user"] for line in gateway.audit())
 
 
 def test_nothing_is_served_without_tls(gateway):

@@ -1,5 +1,6 @@
 package hypercube.gateway.server;
 
+import com.google.common.util.concurrent.RateLimiter;
 import hypercube.gateway.Setting;
 import hypercube.gateway.access.RequestGuard;
 import hypercube.gateway.access.User;
@@ -16,6 +17,7 @@ import org.apache.spark.connect.proto.UserContext;
 import org.apache.spark.sql.connect.service.SessionKey;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
 import org.apache.spark.sql.connect.service.SparkConnectSessionManager;
+import org.sparkproject.connect.grpc.Context;
 import org.sparkproject.connect.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.sparkproject.connect.grpc.Grpc;
 import org.sparkproject.connect.grpc.Metadata;
@@ -36,6 +38,9 @@ record Door(Desk desk) implements ServerInterceptor {
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
+    /** Wrong tokens logged in a second, at most, so that a stranger cannot fill the disk. */
+    private static final RateLimiter STRANGERS = RateLimiter.create(10);
+
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
@@ -44,24 +49,38 @@ record Door(Desk desk) implements ServerInterceptor {
             String token = Objects.requireNonNullElse(headers.get(AUTHORIZATION), "");
             user = desk.users().map(users -> users.authenticate(token.replaceFirst("^Bearer ", "")));
         } catch (CodedException refusal) {
-            refuse(call, String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)), refusal);
+            if (STRANGERS.tryAcquire()) {
+                audit(call, String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)), refusal);
+            }
+            refuse(call, refusal);
             return new ServerCall.Listener<>() {};
         }
         return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
             private boolean refused;
-            private Message accepted;
 
             @Override
             @SuppressWarnings("unchecked")
             public void onMessage(Q request) {
                 try {
                     if (!refused) {
-                        accepted = letIn((Message) request, user);
+                        Message accepted = letIn((Message) request, user);
+                        if (accepted instanceof ExecutePlanRequest execution) {
+                            // Not onCancel, which waits behind the handler, and so for the query to end.
+                            Context.current()
+                                    .addListener(
+                                            ended -> {
+                                                if (ended.cancellationCause() != null) {
+                                                    abandon(execution);
+                                                }
+                                            },
+                                            Runnable::run);
+                        }
                         super.onMessage((Q) accepted);
                     }
                 } catch (CodedException refusal) {
                     refused = true;
-                    refuse(call, user.orElseThrow().name(), refusal);
+                    audit(call, user.orElseThrow().name(), refusal);
+                    refuse(call, refusal);
                 }
             }
 
@@ -69,14 +88,6 @@ record Door(Desk desk) implements ServerInterceptor {
             public void onHalfClose() {
                 if (!refused) {
                     PlainQueries.during(super::onHalfClose);
-                }
-            }
-
-            @Override
-            public void onCancel() {
-                super.onCancel();
-                if (accepted instanceof ExecutePlanRequest execution) {
-                    abandon(execution);
                 }
             }
         };
@@ -133,8 +144,11 @@ record Door(Desk desk) implements ServerInterceptor {
         }
     }
 
-    private void refuse(ServerCall<?, ?> call, String who, CodedException why) {
+    private void audit(ServerCall<?, ?> call, String who, CodedException why) {
         desk.audit().refused(who, call.getMethodDescriptor().getBareMethodName(), why);
+    }
+
+    private static void refuse(ServerCall<?, ?> call, CodedException why) {
         // Never UNAVAILABLE, which the stock clients retry for ten minutes.
         Status status = switch (why.code()) {
             case BAD_CREDENTIALS -> Status.UNAUTHENTICATED;

@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.gateway.Failure;
 import hypercube.gateway.Json;
+import hypercube.gateway.Setting;
 import hypercube.gateway.client.Sessions;
+import hypercube.gateway.query.Desk;
 import hypercube.store.error.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.apache.spark.SparkConf;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
@@ -180,6 +183,21 @@ class ProceduresTest {
         }
         assertTrue(row("CALL cancel(:id)", "id", "endless").getBoolean(0));
         assertEquals(ErrorCode.CANCELLED, endless.join().code());
+    }
+
+    @Test
+    void withTooFewWorkersQueriesAndLoadsAreRefused() {
+        SparkConf conf = Desk.current().conf();
+        conf.set(Setting.MIN_WORKERS.key(), "2").set(Setting.WORKER_WAIT.key(), "0s");
+        try {
+            assertEquals(
+                    ErrorCode.TOO_FEW_WORKERS,
+                    failure("CALL run('SELECT 1')", Map.of()).code());
+            assertEquals(
+                    3, failure("CALL load(map('t', array('t.csv')))", Map.of()).exitCode());
+        } finally {
+            conf.remove(Setting.MIN_WORKERS.key()).remove(Setting.WORKER_WAIT.key());
+        }
     }
 
     @Test

@@ -1,0 +1,2 @@
+/** A query's way through a gateway: admission, progress, limits and audit. */
+package hypercube.gateway.query;

@@ -1,0 +1,2 @@
+/** The procedures of docs/sql.md, and what installs them in a session. */
+package hypercube.gateway.sql;
