@@ -97,7 +97,8 @@ public record Launch(Site site, Role role) {
                     case EXECUTOR ->
                         List.of(
                                 "-Xms" + heap + "m",
-                                "-XX:+UseParallelGC",
+                                "-XX:+UseG1GC",
+                                "-XX:G1HeapRegionSize=4m",
                                 "-XX:+UseTransparentHugePages",
                                 "-XX:MetaspaceSize=256m",
                                 "-XX:ActiveProcessorCount=" + shares.executorCores());

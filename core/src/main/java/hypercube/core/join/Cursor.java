@@ -12,10 +12,13 @@ public final class Cursor {
 
     Index index;
     int position;
+    private final int[] used;
     private Column[] columns;
+    private int reads;
 
-    Cursor(Shape shape) {
+    Cursor(Shape shape, int[] used) {
         this.shape = shape;
+        this.used = used;
         this.ranges = new long[shape.sortedKeys() + 1];
         this.values = new double[shape.measures().size()];
     }
@@ -36,7 +39,27 @@ public final class Cursor {
     }
 
     public int row() {
+        reads++;
         return index.rows[position];
+    }
+
+    /** Whether the host has lately read about as many rows as this, and so is likely to read those of the next batch. */
+    boolean isRead(int batchRows) {
+        boolean read = reads >= batchRows;
+        reads = 0;
+        return read;
+    }
+
+    /** Brings the values at a position into the cache. */
+    long touch(int at) {
+        int row = index.rows[at];
+        long sum = 0;
+        for (int ordinal : used) {
+            Column column = columns[ordinal];
+            boolean inHeap = column.heap() != null && column.length(row) > 0;
+            sum += inHeap ? column.heap()[column.offset(row)] : column.words()[row];
+        }
+        return sum;
     }
 
     /** The rows that agree on all the sorted keys. */

@@ -8,6 +8,7 @@ import hypercube.core.tile.Rows;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -62,7 +63,7 @@ public final class Join {
             }
         }
         this.cursors = IntStream.range(0, query.size())
-                .mapToObj(atom -> new Cursor(shape(atom)))
+                .mapToObj(atom -> new Cursor(shape(atom), values(atom)))
                 .toArray(Cursor[]::new);
         this.loops = new Loop[steps.size()];
         long scanned = 0;
@@ -82,12 +83,15 @@ public final class Join {
 
     /** Begins the given parts of the join of one input for each atom. */
     public void start(List<? extends Input> inputs, Parts parts) {
-        for (int atom = 0; atom < cursors.length; atom++) {
+        // Threads that arrive together begin with different atoms, and so build their indexes side by side.
+        int offset = ThreadLocalRandom.current().nextInt(cursors.length);
+        for (int turn = 0; turn < cursors.length; turn++) {
+            int atom = (offset + turn) % cursors.length;
             Rows rows = inputs.get(atom).rows();
             Shape shape = cursors[atom].shape;
-            int served = atom;
+
             var identity = List.of(shape, rows.masks() == null ? -1 : atom);
-            Index index = inputs.get(atom).index(identity, () -> IndexBuilder.build(rows, served, shape));
+            Index index = inputs.get(atom).index(identity, () -> IndexBuilder.build(rows, atom, shape));
             cursors[atom].reset(rows.columns(), index);
             if (index.all() == 0) {
                 depth = -1;
@@ -147,6 +151,16 @@ public final class Join {
                 measures(atom).stream().map(Shape.Sized::of).toList();
         List<Integer> classes = scan == steps.get(0) ? query.atom(atom).columns() : null;
         return new Shape(keys, keys.size() - scan.binds().size(), measures, scan.seek() != null, classes);
+    }
+
+    /** The atom's columns but for its keys, which are seldom read. */
+    private int[] values(int atom) {
+        List<Integer> keys =
+                variables(atom).stream().map(query.atom(atom)::column).toList();
+        return query.atom(atom).columns().stream()
+                .filter(column -> !keys.contains(column))
+                .mapToInt(column -> column)
+                .toArray();
     }
 
     private List<Integer> variables(int atom) {

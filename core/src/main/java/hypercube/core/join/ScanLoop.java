@@ -10,6 +10,8 @@ import java.util.function.BooleanSupplier;
  * pass its conditions. Lookups miss the cache, so they are made for a batch of rows at a time and overlap.
  */
 final class ScanLoop implements Loop {
+    private static final int WORTH_TOUCHING = 16;
+    private static final int TOUCHED_MATCHES = 4;
     /** A bound between one of this atom's measures and a measure of an atom that is scanned before it. */
     record Limit(Bound bound, boolean upper, int measure, Cursor other, int otherMeasure) {}
 
@@ -103,8 +105,29 @@ final class ScanLoop implements Loop {
                 touch(other.lanes[lane], found[lookup], count);
             }
         }
+        if (count >= WORTH_TOUCHING) {
+            touchValues(count);
+        }
         taken = 0;
         filled = count;
+    }
+
+    /** Where most rows reach the output, reading their values one tuple at a time would miss the cache at each. */
+    private void touchValues(int count) {
+        long sum = 0;
+        for (int i = cursor.isRead(count) ? 0 : count; i < count; i++) {
+            sum += cursor.touch(batch[i]);
+        }
+        for (int lookup = 0; lookup < lookups.length; lookup++) {
+            Cursor other = lookups[lookup].other;
+            for (int i = other.shape.sortedKeys() == 1 && other.isRead(count) ? 0 : count; i < count; i++) {
+                int from = Index.from(found[lookup][i]);
+                for (int at = from, to = Math.min(Index.to(found[lookup][i]), from + TOUCHED_MATCHES); at < to; at++) {
+                    sum += other.touch(at);
+                }
+            }
+        }
+        touched = sum;
     }
 
     private int keepBetween(long[] values, long low, long high, int count) {

@@ -5,16 +5,16 @@ import hypercube.core.join.Join;
 import hypercube.core.tile.Block;
 import hypercube.core.tile.BlockReader;
 import hypercube.core.tile.Rows;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Blocks as the join reads them. The first thread to need their rows or an index makes it for all. */
 final class Unpacked implements Join.Input {
     private final List<Block> blocks;
     private final Cargo cargo;
-    private final Map<Object, Index> indexes = new HashMap<>();
+    private final Map<Object, Index[]> indexes = new ConcurrentHashMap<>();
     private Rows rows;
 
     Unpacked(List<Block> blocks, Cargo cargo) {
@@ -31,7 +31,11 @@ final class Unpacked implements Join.Input {
     }
 
     @Override
-    public synchronized Index index(Object identity, Supplier<Index> build) {
-        return indexes.computeIfAbsent(identity, missing -> build.get());
+    public Index index(Object identity, Supplier<Index> build) {
+        Index[] slot = indexes.computeIfAbsent(identity, missing -> new Index[1]);
+        synchronized (slot) {
+            slot[0] = slot[0] == null ? build.get() : slot[0];
+            return slot[0];
+        }
     }
 }

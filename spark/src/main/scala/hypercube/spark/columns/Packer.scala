@@ -59,7 +59,9 @@ final class Packer(types: Seq[DataType], capacity: Int) {
 }
 
 object Packer {
-  private val ChunkRows = 1 << 17
+
+  /** Whole batches, and a column just under a mebibyte, which is what a collector's regions are multiples of. */
+  private val ChunkRows = 31 * 4096
   private val ChunkHeapBytes = 8 << 20
 
   private trait Appender {

@@ -15,10 +15,9 @@ final class Progress(round: Int) {
 
   def estimate: Option[BlockEstimate] = synchronized(planned)
 
-  def phase: String = synchronized(current) match {
-    case "survey" | "plan" => "surveying"
-    case "map" => "packing"
-    case _ => "joining"
+  def phase: String = synchronized {
+    def reached(step: String) = current == step || phaseMillis.containsKey(step)
+    if (reached("join")) "joining" else if (reached("map")) "packing" else "surveying"
   }
 
   def fraction: Double = synchronized(current) match {
@@ -47,9 +46,8 @@ final class Progress(round: Int) {
   private[round] def fetched(millis: Long): Unit =
     synchronized(phaseMillis.merge("fetch, summed over tasks", millis, (sum, more) => sum + more))
 
-  private[round] def join(estimate: BlockEstimate, joining: Option[Placement]): Unit = synchronized {
+  private[round] def estimated(estimate: BlockEstimate, joining: Option[Placement]): Unit = synchronized {
     planned = Some(estimate)
     placement = joining
-    enter("join")
   }
 }

@@ -46,6 +46,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
       val inputs = new Inputs(session, desk, id, block, tuning.share)
       val ready = prepare(inputs, MapPass(_, tuning.blockRows, rehearsal = false))
       announce()
+      progress.enter("join")
       ready.fold[RDD[InternalRow]] {
         ended.run()
         desk.tellAll(Order.Drop(id))
@@ -75,7 +76,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
     else if (tuning.prune) survey.prune(new Planner(survey.query, _, tuning.means, room).bytes)
     val estimates = new Estimates(survey, statedRows(survey), room)
     if (survey.isEmpty) {
-      progress.join(estimates.empty, None)
+      progress.estimated(estimates.empty, None)
       None
     } else {
       progress.enter("plan")
@@ -84,7 +85,9 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
       val pass = mapping(plan.grid.routing)
       val mapped = inputs.run(pass).get
       val placement = place(plan, mapped, room)
-      progress.join(estimates.of(plan, mapped.totals, placement.cellRows, placement.estimatedRows), Some(placement))
+      progress.estimated(
+        estimates.of(plan, mapped.totals, placement.cellRows, placement.estimatedRows),
+        Some(placement))
       Some(new Ready(plan, pass, mapped, placement))
     }
   } finally inputs.release()
