@@ -38,8 +38,10 @@ So the archive stays, though most of a cold executor's cost lies elsewhere. It t
 build, in the background. Its list of classes is committed, because a node has no cluster to learn them from when it first starts.
 A list that also covered gateways was twice as long (25,000 lines), and gateways seldom start, so we kept the short one.
 
-Executors use the parallel collector and transparent huge pages, since their heaps are large primitive arrays that are probed at
-random. That choice is from reasoning; we did not measure it here against G1.
+Executors use transparent huge pages, since their heaps are large primitive arrays that are probed at random. We first gave them
+the parallel collector, reasoning that throughput matters most. That was wrong: it copies every young array. Over four triangles on
+one core with 2.5 GB, it paused for 6.2 s and G1, which leaves large arrays in place, for 1.2 s; with bands, 5.0 s against 1.5 s.
+(One run each, on a busy machine. The triangle's own time did not measurably change there.)
 
 ## Memory on a machine of 1 core and 4 GiB
 
