@@ -71,8 +71,7 @@ final class IndexBuilder {
         int first = segment * SEGMENT_ROWS;
         short[] partitions = new short[Math.min(SEGMENT_ROWS, input.size() - first)];
         long[] masks = input.masks();
-        long[] keys =
-                classColumns == null && bits > 0 ? input.words(shape.keys().get(0)) : null;
+        long[] keys = shape.isKeyed() && bits > 0 ? input.words(shape.keys().get(0)) : null;
         for (int i = 0; i < partitions.length; i++) {
             if (masks != null && !Query.has(masks[first + i], atom)) {
                 partitions[i] = -1;
@@ -121,7 +120,7 @@ final class IndexBuilder {
         long[] first = lanes[sortedLanes[0]];
 
         // Scrambled keys are uniform, so their next bits spread the partition over buckets of about one key each.
-        int buckets = shape.sortedKeys() == 0 ? 1 : size + 1;
+        int buckets = shape.isKeyed() ? size + 1 : 1;
         int[] ends = new int[buckets + 1];
         for (int i = 0; i < size; i++) {
             ends[1 + Hash.range((first[base + i] ^ Long.MIN_VALUE) << bits, buckets)]++;

@@ -13,6 +13,7 @@ final class IntersectLoop implements Loop {
     private final int[] positions;
 
     private final int[] ends;
+    private final long[] previous;
     private final Sieve sieve = new Sieve();
     private int proposer;
 
@@ -21,6 +22,7 @@ final class IntersectLoop implements Loop {
         this.levels = levels;
         this.positions = new int[cursors.length];
         this.ends = new int[cursors.length];
+        this.previous = new long[cursors.length];
     }
 
     @Override
@@ -39,8 +41,17 @@ final class IntersectLoop implements Loop {
             }
         }
         // When a second atom has not many more, running its values past those of the first beats any search.
-        boolean sifts = sieve.fill(keys(fewest), positions[fewest], ends[fewest], count(runnerUp));
-        proposer = sifts ? runnerUp : fewest;
+        // The sieve takes whichever of the two the outer loops change less often, and then often has it already.
+        int sifted = cursors[runnerUp].ranges[levels[runnerUp]] == previous[runnerUp] ? runnerUp : fewest;
+        int other = sifted == fewest ? runnerUp : fewest;
+        previous[runnerUp] = cursors[runnerUp].ranges[levels[runnerUp]];
+        previous[fewest] = cursors[fewest].ranges[levels[fewest]];
+        proposer = sieve.fill(keys(sifted), positions[sifted], ends[sifted], count(other)) ? other : fewest;
+    }
+
+    @Override
+    public void forget() {
+        sieve.clear();
     }
 
     @Override

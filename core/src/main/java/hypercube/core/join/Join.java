@@ -6,6 +6,7 @@ import hypercube.core.query.Measure;
 import hypercube.core.query.Query;
 import hypercube.core.tile.Rows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -39,6 +40,7 @@ public final class Join {
 
     private final Query query;
     private final List<JoinOrder.Step> steps;
+    private final boolean grouped;
     private final Host host;
     /** The variables, in the order that they are bound. */
     private final List<Integer> binding = new ArrayList<>();
@@ -52,6 +54,7 @@ public final class Join {
     public Join(Query query, JoinOrder order, Host host, int batchRows) {
         this.query = query;
         this.steps = order.steps();
+        this.grouped = order.grouped();
         this.host = host;
         this.scans = new JoinOrder.Scan[query.size()];
         for (JoinOrder.Step step : steps) {
@@ -135,6 +138,7 @@ public final class Join {
     /** Lets go of the rows and indexes. */
     public void release() {
         depth = -1;
+        Arrays.stream(loops).forEach(Loop::forget);
         for (Cursor cursor : cursors) {
             cursor.release();
         }
@@ -145,12 +149,18 @@ public final class Join {
         List<Integer> keys =
                 variables(atom).stream().map(query.atom(atom)::column).toList();
         if (scan == null) {
-            return new Shape(keys, keys.size(), List.of(), false, null);
+            return new Shape(keys, keys.size(), List.of(), false, null, false);
         }
         List<Shape.Sized> measures =
                 measures(atom).stream().map(Shape.Sized::of).toList();
         List<Integer> classes = scan == steps.get(0) ? query.atom(atom).columns() : null;
-        return new Shape(keys, keys.size() - scan.binds().size(), measures, scan.seek() != null, classes);
+        return new Shape(
+                keys,
+                keys.size() - scan.binds().size(),
+                measures,
+                scan.seek() != null,
+                classes,
+                classes != null && grouped);
     }
 
     /** The atom's columns but for its keys, which are seldom read. */

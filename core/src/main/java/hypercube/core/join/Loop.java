@@ -7,4 +7,7 @@ sealed interface Loop permits IntersectLoop, ScanLoop {
 
     /** Moves to the next binding and narrows the cursors to it; false when there is none. */
     boolean next();
+
+    /** Drops what it remembers of the region. */
+    default void forget() {}
 }

@@ -3,7 +3,7 @@ package hypercube.core.join;
 import java.io.Serializable;
 
 /**
- * Some of a cell's work. The rows of the first atom fall into classes by their hash, and a slice takes a range of those.
+ * Some of a cell's work. The rows of the first atom fall into classes by their hash or that of a key, and a slice takes a range of those.
  * It gives the same tuples wherever it runs, in whatever order the rows arrived.
  */
 public record Parts(int from, int to) implements Serializable {

@@ -11,12 +11,23 @@ import java.util.List;
  * @param sortedKeys how many of them are bound before the atom is scanned; the rows are sorted by these
  * @param seeks whether the rows are then sorted by the first measure
  * @param classes for the first atom, the columns whose hash divides its rows into {@link Parts}; otherwise null
+ * @param grouped whether, in place of that, the first key divides and orders them
  */
-record Shape(List<Integer> keys, int sortedKeys, List<Sized> measures, boolean seeks, List<Integer> classes) {
+record Shape(
+        List<Integer> keys,
+        int sortedKeys,
+        List<Sized> measures,
+        boolean seeks,
+        List<Integer> classes,
+        boolean grouped) {
     record Sized(int column, boolean floating) {
         static Sized of(Measure measure) {
             return new Sized(measure.column(), measure.floating());
         }
+    }
+
+    boolean isKeyed() {
+        return grouped || sortedKeys > 0;
     }
 
     int lanes() {
@@ -26,7 +37,7 @@ record Shape(List<Integer> keys, int sortedKeys, List<Sized> measures, boolean s
     /** The lanes that order the rows, most significant first. */
     int[] sortedLanes() {
         List<Integer> lanes = new ArrayList<>();
-        for (int lane = 0; lane < sortedKeys; lane++) {
+        for (int lane = 0; lane < (grouped ? 1 : sortedKeys); lane++) {
             lanes.add(lane);
         }
         if (seeks) {

@@ -14,19 +14,30 @@ final class Sieve {
 
     private byte stamp;
     private boolean inUse;
+    private long[] heldKeys;
+    private long heldRange;
 
     /** Takes these keys if that will pay for so many tests. Otherwise it lets everything through. */
     boolean fill(long[] keys, int from, int to, int tests) {
-        inUse = to - from <= MOST_KEYS && tests <= TESTS_PER_SEARCH * (to - from);
-        if (inUse) {
+        boolean held = keys == heldKeys && Index.range(from, to) == heldRange;
+        inUse = to - from <= MOST_KEYS
+                && tests <= TESTS_PER_SEARCH * (to - from)
+                && (held || to - from <= TESTS_PER_SEARCH * (long) tests);
+        if (inUse && !held) {
             if (++stamp == 0) {
                 Arrays.fill(stamps, stamp++);
             }
             for (int at = from; at < to; at++) {
                 stamps[(int) (keys[at] >>> -BITS)] = stamp;
             }
+            heldKeys = keys;
+            heldRange = Index.range(from, to);
         }
         return inUse;
+    }
+
+    void clear() {
+        heldKeys = null;
     }
 
     /** The first position from {@code from} on whose key may be in the set, or {@code to}. */

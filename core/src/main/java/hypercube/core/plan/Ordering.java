@@ -26,6 +26,7 @@ final class Ordering {
     private static final int MAX_STARTS = 12;
     private static final int TRIED_PAIRS = 512;
     private static final double INDEX_STEPS = 1.5;
+    private static final double HEAVIEST_GROUP = 0.01;
 
     private final Facts facts;
     private final Query query;
@@ -72,7 +73,26 @@ final class Ordering {
                 }
             }
         }
-        return new JoinOrder(cheapest(byVariable).steps);
+        List<JoinOrder.Step> steps = cheapest(byVariable).steps;
+        var first = (JoinOrder.Scan) steps.get(0);
+        List<Integer> evenest = first.binds().stream()
+                .sorted(Comparator.comparingDouble(variable -> heaviest(first.atom(), variable) * byVariable[variable]))
+                .toList();
+        // Ordering the rows pays where an intersection follows, which can then keep one of its sides.
+        boolean grouped = !evenest.isEmpty()
+                && heaviest(first.atom(), evenest.get(0)) * byVariable[evenest.get(0)] < HEAVIEST_GROUP
+                && steps.stream().anyMatch(JoinOrder.Intersect.class::isInstance);
+        steps.set(0, grouped ? new JoinOrder.Scan(first.atom(), evenest, null) : first);
+        return new JoinOrder(steps, grouped);
+    }
+
+    /** About the fraction of an atom's rows that have the commonest value of a variable. */
+    private double heaviest(int atom, int variable) {
+        long[] slots = facts.profile(atom)
+                .tallies()
+                .get(query.atom(atom).position(variable))
+                .slots();
+        return Arrays.stream(slots).max().orElse(0) / rows(atom) - 1.0 / slots.length;
     }
 
     /** The steps of the whole join, were it one cell. */
