@@ -53,7 +53,7 @@ public record FileWriter(
         Job job = Job.getInstance(spark.sessionState().newHadoopConf());
         ParquetUtils.prepareWrite(settings, job, rows.schema(), new ParquetOptions(Map$.MODULE$.empty(), settings));
         var hadoop = SerializableConfiguration.broadcast(spark.sparkContext(), job.getConfiguration());
-        int rowGroupRows = (int) Math.max(1 << 14, Math.min(1 << 18, inputBytes >> 13));
+        int rowGroupRows = (int) Math.max(1 << 14, Math.min(1 << 16, inputBytes >> 13));
         List<Contents.File> files = rows.queryExecution()
                 .toRdd()
                 .toJavaRDD()

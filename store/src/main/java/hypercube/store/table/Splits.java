@@ -13,6 +13,9 @@ public final class Splits {
 
     private static final long AMPLE_TASK_BYTES = 8 << 20;
 
+    /** With fewer row groups than this, tasks could not be made even. */
+    private static final int AMPLE_TASK_GROUPS = 10;
+
     /** What opening a file costs, as bytes that could have been read instead. */
     private static final long OPEN_BYTES = 1 << 16;
 
@@ -25,9 +28,10 @@ public final class Splits {
     public static List<List<Range>> of(List<Contents.File> files, int cores, long mostTaskBytes) {
         double total =
                 files.stream().mapToLong(file -> file.bytes() + OPEN_BYTES).sum();
-        double waves = Math.max(
-                Math.ceil(total / cores / mostTaskBytes),
-                Math.min(WAVES, Math.floor(total / cores / AMPLE_TASK_BYTES)));
+        double groups =
+                files.stream().mapToLong(file -> file.rowGroups().size()).sum();
+        double ample = Math.floor(Math.min(total / AMPLE_TASK_BYTES, groups / AMPLE_TASK_GROUPS) / cores);
+        double waves = Math.max(Math.ceil(total / cores / mostTaskBytes), Math.min(WAVES, ample));
         double taskBytes =
                 total / Math.min(waves * cores, Math.ceil(total / Math.min(LEAST_TASK_BYTES, mostTaskBytes)));
 
