@@ -243,6 +243,9 @@ public final class Placement {
         if (own != null && held.contains(own.id) && !own.waiting.isEmpty()) {
             return take(worker, own, held);
         }
+        if (isNeededByHeir(worker) && mayDecline(worker, PATIENCE_WITH_HEIR_MILLIS)) {
+            return dismiss(worker, new Answer.Decline());
+        }
         Optional<Lot> next = lots.unattended().stream().findFirst();
         for (int id : held) {
             if (!lots.get(id).waiting.isEmpty()) {
@@ -258,7 +261,7 @@ public final class Placement {
             return take(worker, next.get(), held);
         }
         Lot lot = next.get();
-        boolean inherited = lot.fetched && needsHeir();
+        boolean inherited = isInherited(lot);
         if (inherited ? !inherits(worker) : belongsElsewhere(lot, worker) || isNeededElsewhere(worker)) {
             if (mayDecline(worker, inherited ? PATIENCE_WITH_HEIR_MILLIS : PATIENCE_MILLIS)) {
                 return dismiss(worker, new Answer.Decline());
@@ -276,8 +279,29 @@ public final class Placement {
         return missing > 0
                 && worker.taken.isEmpty()
                 && ledger.exposed().contains(worker.attempt.executor())
-                && Arrays.stream(seats).filter(Seat::isFresh).count() <= missing
+                && freshSeats() <= missing
                 && cluster.executors().size() >= SAFE_EXECUTORS;
+    }
+
+    /** A seat that has begun elsewhere cannot move, so the last fresh one is kept for the heir while it has lots to redo. */
+    private boolean isNeededByHeir(Worker worker) {
+        return worker.taken.isEmpty()
+                && freshSeats() == 1
+                && lots.unattended().stream().anyMatch(this::isInherited)
+                && !inherits(worker);
+    }
+
+    private long freshSeats() {
+        return Arrays.stream(seats).filter(Seat::isFresh).count();
+    }
+
+    /** A lot that a living executor has kept need not be fetched again, and stays there. */
+    private boolean isInherited(Lot lot) {
+        return lot.fetched
+                && needsHeir()
+                && (lot.keeper == null
+                        || lot.keeper.equals(heir)
+                        || !cluster.executors().contains(lot.keeper));
     }
 
     /** Whether the slack would run out if each seat that was sealed on a lost executor fetched its lots for itself. */
