@@ -22,7 +22,9 @@ and consumers stop early. A round takes about 10 ms.
    - A task turned to another lot of its executor before its own was finished, which dropped its own and fetched it again.
    - One cell had over half of the rows. No placement helps there, and the estimate now carries a reserve.
 
-   After these, none of 6,000 rounds was exhausted, on any number of machines and any grid.
+   After these, none of 6,000 rounds was exhausted, on any number of machines and any grid. But 4 of 25,000 were: the dead machine's one
+   unfinished seat began work on another survivor, was the last to be left, and could not move to the heir. The last fresh seat is now
+   kept for the heir, and none of the 25,000 is exhausted.
 
 ## Wrong guesses
 
@@ -38,3 +40,7 @@ and consumers stop early. A round takes about 10 ms.
 ## Limits
 
 The simulated scheduler offers free slots at random, and holds one query. It says nothing of how long declining takes under Spark's own.
+
+One of the 25,000 rounds (`-Drounds=25000`, seed 23457) still trips the limit of one hour. It has one cell, 16 seats and 16 one-core
+machines. The slack is all reserved for losing that cell's executor, so nobody may help, and that executor does the 16 slices alone. It
+has finished 15 when the hour ends. That is slow and not stuck, but the test cannot tell the two apart.
