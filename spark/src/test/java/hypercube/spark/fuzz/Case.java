@@ -9,6 +9,9 @@ record Case(Database database, Map<String, String> settings, Query query) {
 
     private static final String ANSI = "spark.sql.ansi.enabled";
 
+    /** Buffers grow with the tables, or large ones would be joined a row at a time. */
+    private static final long SCALE = Math.min(4096, Math.max(1, Database.LARGEST_TABLE / 400));
+
     static Case draw(Dice dice, Database database) {
         return new Case(database, drawSettings(dice), Query.draw(dice, database));
     }
@@ -20,8 +23,9 @@ record Case(Database database, Map<String, String> settings, Query query) {
         if (dice.chance(0.9)) settings.put("spark.hypercube.workers", "" + workers);
         if (dice.chance(0.7)) settings.put("spark.hypercube.eager", "true");
         if (dice.chance(0.5))
-            settings.put("spark.hypercube.cellMemory", "" + dice.magnitude(200, dice.pick(20_000, 1_000_000_000)));
-        if (dice.chance(0.6)) settings.put("spark.hypercube.blockRows", "" + dice.magnitude(1, 4096));
+            settings.put(
+                    "spark.hypercube.cellMemory", "" + SCALE * dice.magnitude(200, dice.pick(20_000, 1_000_000_000)));
+        if (dice.chance(0.6)) settings.put("spark.hypercube.blockRows", "" + dice.magnitude((int) SCALE, 4096));
         if (dice.chance(0.7)) settings.put("spark.hypercube.slices", "" + dice.magnitude(1, workers > 40 ? 2 : 16));
         for (String means : new String[] {"skew", "prune", "fold", "bands"}) {
             if (dice.chance(0.15)) settings.put("spark.hypercube." + means, "false");

@@ -80,7 +80,7 @@ final class Court implements AutoCloseable {
             var expected = Outcome.pairwise(spark, query.unlimitedSql());
             if (!agree(query, answer, expected)) return new Failed("wrong answer", answer.against(expected));
         }
-        if (outcome.fallbacks().size() > query.mostFallbacks()) {
+        if (!outcome.fallbacks().stream().allMatch(query::mayLeaveToSpark)) {
             return new Failed("unexpected fallback", outcome.fallbacks().toString());
         }
         // Spark's optimiser drops a join that it can see is empty, and never runs one whose rows nobody reads.

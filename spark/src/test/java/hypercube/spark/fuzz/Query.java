@@ -99,8 +99,8 @@ record Query(Join join, List<String> columns, Form form, String around) {
     }
 
     /** Only an outer, semi or anti join around the block may be left to Spark. */
-    int mostFallbacks() {
-        return around.matches(".*(JOIN|EXISTS| IN ).*") ? 1 : 0;
+    boolean mayLeaveToSpark(String fallback) {
+        return around.matches(".*(JOIN|EXISTS| IN ).*") && fallback.matches("(?s)(LEFT|RIGHT|FULL) .*");
     }
 
     Query withJoin(Join join) {
