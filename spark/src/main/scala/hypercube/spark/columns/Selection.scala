@@ -4,6 +4,7 @@ import scala.collection.mutable
 
 import hypercube.core.query.Query
 import hypercube.core.tile.{Bits, Chunk, Column, Range, Rows}
+import org.apache.commons.lang3.SerializationUtils
 import org.apache.spark.sql.catalyst.expressions._
 
 /**
@@ -66,16 +67,19 @@ final class Selector(selection: Selection) {
     ranges.foldLeft(bits)((kept, range) => range.keep(rows, kept))
 
   private def keep(rows: Rows, bits: Array[Long], condition: Expression): Array[Long] = {
-    val predicate = predicates.getOrElseUpdate(condition, Generated.predicate(condition))
+    val predicate = predicates.getOrElseUpdate(condition, Generated.predicate(unshared(condition)))
     val row = new RowsRow(rows)
     Bits.keep(bits, at => predicate.eval(row.at(at)))
   }
 
   private def compute(rows: Rows, needed: Array[Long], value: Expression): Column = {
-    val projection = projections.getOrElseUpdate(value, Generated.projection(Seq(value)))
+    val projection = projections.getOrElseUpdate(value, Generated.projection(Seq(unshared(value))))
     val packer = new Packer(Seq(value.dataType), rows.size)
     val row = new RowsRow(rows)
     for (at <- 0 until rows.size) if (Bits.has(needed, at)) packer.add(projection(row.at(at))) else packer.addNulls()
     packer.result().columns()(0)
   }
+
+  /** Spark gives each task its own copy, so its expressions keep state, such as a lambda's variable, and do not say so. */
+  private def unshared(expression: Expression): Expression = SerializationUtils.clone(Tuple1(expression))._1
 }

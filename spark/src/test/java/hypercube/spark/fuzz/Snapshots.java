@@ -39,7 +39,7 @@ public final class Snapshots implements TableProvider {
     private static final String NAME = "hypercube.snapshot";
     private static final Map<String, Snapshot> OPENING = new ConcurrentHashMap<>();
 
-    static Dataset<Row> hold(Dataset<Row> table, int partitions) {
+    public static Dataset<Row> hold(Dataset<Row> table, int partitions) {
         var rows = List.of(table.queryExecution().executedPlan().executeCollect());
         var snapshot = new Snapshot(UUID.randomUUID().toString(), table.schema(), rows, partitions);
         OPENING.put(snapshot.name, snapshot);
