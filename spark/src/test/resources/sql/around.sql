@@ -94,3 +94,10 @@ SELECT id, src FROM named FULL JOIN mutual ON id > src + 1 WHERE src IS NULL OR 
 --> 3 | 1
 --> NULL | NULL
 --? left to Spark: 1
+
+-- A subquery under an OR is a join of yet another kind.
+SELECT name FROM named WHERE id IN (SELECT src FROM mutual) OR id IS NULL;
+--> one
+--> nobody
+--? left to Spark: 1
+--? plan: existence

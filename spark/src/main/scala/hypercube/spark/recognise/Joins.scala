@@ -2,7 +2,7 @@ package hypercube.spark.recognise
 
 import hypercube.core.query.Query
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.InnerLike
+import org.apache.spark.sql.catalyst.plans.{ExistenceJoin, InnerLike}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern
 
@@ -62,7 +62,10 @@ object Joins extends PredicateHelper {
     s"${describe(join)}: $reason"
   }
 
-  def describe(join: Join): String = s"${join.joinType.sql} JOIN${join.condition.fold("")(on => s" ON ${on.sql}")}"
+  def describe(join: Join): String = {
+    val kind = if (join.joinType.isInstanceOf[ExistenceJoin]) "EXISTENCE" else join.joinType.sql
+    s"$kind JOIN${join.condition.fold("")(on => s" ON ${on.sql}")}"
+  }
 
   /** The most blocks that must run one after another to compute the plan. */
   def rounds(plan: LogicalPlan): Int =

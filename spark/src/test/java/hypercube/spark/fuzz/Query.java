@@ -64,6 +64,7 @@ record Query(Join join, List<String> columns, Form form, String around) {
                 "SELECT * FROM ($) j " + dice.pick("SEMI", "ANTI") + " JOIN # o ON o.id = j.o0 AND o.tag > 3",
                 "SELECT o.id FROM # o WHERE " + negated + "EXISTS (SELECT 1 FROM ($) j WHERE j.o0 = o.id)",
                 "SELECT o.id FROM # o WHERE o.tag " + negated + "IN (SELECT o0 FROM ($) j)",
+                "SELECT o.id FROM # o WHERE o.tag = 1 OR o.id IN (SELECT o0 FROM ($) j)",
                 "SELECT o.id FROM # o WHERE o.id < (SELECT count(*) FROM ($) j)",
                 "WITH j AS ($) SELECT * FROM j UNION ALL SELECT * FROM j WHERE o0 % 2 = 0");
     }
@@ -100,7 +101,7 @@ record Query(Join join, List<String> columns, Form form, String around) {
 
     /** Only an outer, semi or anti join around the block may be left to Spark. */
     boolean mayLeaveToSpark(String fallback) {
-        return around.matches(".*(JOIN|EXISTS| IN ).*") && fallback.matches("(?s)(LEFT|RIGHT|FULL) .*");
+        return around.matches(".*(JOIN|EXISTS| IN ).*") && fallback.matches("(?s)(LEFT|RIGHT|FULL|EXISTENCE) .*");
     }
 
     Query withJoin(Join join) {
