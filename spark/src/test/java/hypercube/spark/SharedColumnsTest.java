@@ -10,12 +10,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class SharedColumnsTest {
     @ParameterizedTest
-    @ValueSource(strings = {
-        "aggregate(split(a.pair, ','), 0L, (sum, part) -> sum + CAST(part AS BIGINT)) = b.id",
-        "a.id = b.id AND exists(split(a.pair, ','), part -> part LIKE '%7')",
-        "from_json('[' || a.pair || ']', 'ARRAY<BIGINT>')[1] = b.id",
-        "regexp_replace(a.pair, '.*,', '') = CAST(b.id AS STRING)"
-    })
+    @ValueSource(
+            strings = {
+                "aggregate(split(a.pair, ','), 0L, (sum, part) -> sum + CAST(part AS BIGINT)) = b.id",
+                "a.id = b.id AND exists(split(a.pair, ','), part -> part LIKE '%7')",
+                "from_json('[' || a.pair || ']', 'ARRAY<BIGINT>')[1] = b.id",
+                "regexp_replace(a.pair, '.*,', '') = CAST(b.id AS STRING)"
+            })
     void givesWhatSparkGives(String condition) {
         var spark = LocalSpark.session(Map.of("spark.hypercube.share", true));
         Snapshots.hold(spark.sql("SELECT id, id || ',' || (id + 1) AS pair FROM range(100000)"), 8)
