@@ -13,6 +13,13 @@ import java.util.stream.IntStream;
 
 /** Shares made concrete for the data: each dimension's buckets or bands, and the load that they really give. */
 final class Cuts {
+    private static final double HEAVY_PART_OF_BUCKET = 0.25;
+    private static final double[] EMPHASIS_STEPS = {0.2, 0.1, 0.05, 0.025, 0.0125};
+    /** The forecast must be this far above the load before anything is tried. */
+    private static final double SURPRISE = 1.05;
+    /** A forecast is good to a percent or two, so a smaller gain is not believed. */
+    private static final double GAIN = 0.98;
+
     /** A party's hold on a dimension of keys, which is one side of the blocks that its heavy slots get. */
     record Side(int party, Layout.Hold hold) {}
 
@@ -20,6 +27,10 @@ final class Cuts {
     private final Layout layout;
     private final Facts facts;
     private final Means means;
+    private final List<HeavyPairs.Demand> demands;
+    /** Heavy slots are dealt as if they had this many times their rows. */
+    private final double emphasis;
+
     private final Map<Integer, Buckets> buckets = new HashMap<>();
     private final Map<Integer, double[]> bandCuts = new HashMap<>();
     /** By dimension, how many times heavier it makes the busiest cell than the shares alone say. */
@@ -29,27 +40,33 @@ final class Cuts {
 
     static Cuts of(Shares shares, Means means) {
         HeavyPairs.Found pairs = means.skew() ? HeavyPairs.in(shares) : HeavyPairs.Found.NONE;
-        var whole = new Cuts(shares, means, List.of());
+        var whole = new Cuts(shares, means, List.of(), 1);
         if (pairs.demands().isEmpty()) {
             return whole;
         }
         whole.unsplitPair = pairs.rows();
-        var split = new Cuts(shares, means, pairs.demands());
+        var split = new Cuts(shares, means, pairs.demands(), 1);
         boolean met =
                 pairs.demands().stream().allMatch(demand -> split.spreads(new Side(demand.party(), demand.hold())));
         return met && split.load() < whole.load() ? split : whole;
     }
 
-    private Cuts(Shares shares, Means means, List<HeavyPairs.Demand> demands) {
+    static boolean isHeavy(double slotFraction, int share) {
+        return slotFraction * share > HEAVY_PART_OF_BUCKET;
+    }
+
+    private Cuts(Shares shares, Means means, List<HeavyPairs.Demand> demands, double emphasis) {
         this.shares = shares;
         this.layout = shares.layout();
         this.facts = shares.facts();
         this.means = means;
+        this.demands = demands;
+        this.emphasis = emphasis;
         this.inflation = new double[layout.dimensions().size()];
         for (int index = 0; index < inflation.length; index++) {
             Dimension dimension = layout.dimensions().get(index);
             double excess = dimension instanceof Dimension.Keys
-                    ? deal(index, demands)
+                    ? deal(index)
                     : dimension instanceof Dimension.Bands bands ? cut(index, bands) : 0;
             inflation[index] = 1 + excess / shares.load();
         }
@@ -61,6 +78,33 @@ final class Cuts {
 
     double load() {
         return Arrays.stream(inflation).reduce(shares.load(), (load, factor) -> load * factor) + unsplitPair;
+    }
+
+    /**
+     * These cuts, or ones that give heavy slots' buckets more or fewer light keys, if {@link Crossings} forecasts a
+     * lighter busiest cell for that. Their {@link #load} is of the emphasised rows, so choose among shares first.
+     */
+    Cuts tuned() {
+        if (!means.skew() || !Crossings.existIn(shares)) {
+            return this;
+        }
+        double busiest = Crossings.busiestCell(this);
+        if (busiest < SURPRISE * load()) {
+            return this;
+        }
+        Cuts best = this;
+        double least = busiest;
+        for (double step : EMPHASIS_STEPS) {
+            for (double nearby : new double[] {best.emphasis - step, best.emphasis + step}) {
+                var cuts = new Cuts(shares, means, demands, nearby);
+                double forecast = Crossings.busiestCell(cuts);
+                if (forecast < least) {
+                    best = cuts;
+                    least = forecast;
+                }
+            }
+        }
+        return least < GAIN * busiest ? best : this;
     }
 
     /** The dimension whose skew costs the most, if that is worth trying a smaller share for. */
@@ -100,7 +144,7 @@ final class Cuts {
         return sides;
     }
 
-    private double deal(int dimension, List<HeavyPairs.Demand> demands) {
+    private double deal(int dimension) {
         int share = shares.shares()[dimension];
         if (share == 1 || !means.skew()) {
             buckets.put(dimension, Buckets.plain(share));
@@ -113,8 +157,9 @@ final class Cuts {
             Side side = sides.get(index);
             double scale = shares.load(side.party) * share;
             double[] fractions = facts.slotFractions(shares.atoms(side.party), side.hold.column());
-            weights[index] =
-                    Arrays.stream(fractions).map(fraction -> fraction * scale).toArray();
+            weights[index] = Arrays.stream(fractions)
+                    .map(fraction -> fraction * scale * (isHeavy(fraction, share) ? emphasis : 1))
+                    .toArray();
             spreads[index] = spreads(side);
         }
         Map<Integer, int[]> leastSides = new HashMap<>();

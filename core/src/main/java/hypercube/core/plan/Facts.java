@@ -40,6 +40,14 @@ final class Facts {
         return union(atoms).stream().mapToDouble(Part::rows).sum();
     }
 
+    /** The atom with the most rows, whose sample stands for them all. */
+    int largest(long atoms) {
+        return IntStream.of(Query.members(atoms))
+                .boxed()
+                .max(Comparator.comparingDouble(atom -> profile(atom).rows()))
+                .orElseThrow();
+    }
+
     double rowBytes(long atoms) {
         return IntStream.of(Query.members(atoms))
                 .mapToDouble(atom -> profile(atom).rowBytes())

@@ -1,13 +1,11 @@
 package hypercube.core.plan;
 
-import hypercube.core.query.Query;
 import hypercube.core.survey.Sample;
 import hypercube.core.survey.Tally;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Finds combinations of keys that swamp one tile, although each key alone fits its bucket. */
 final class HeavyPairs {
@@ -42,10 +40,7 @@ final class HeavyPairs {
 
     private static double find(Shares shares, int party, List<Layout.Hold> holds, List<Demand> demands) {
         Facts facts = shares.facts();
-        int atom = IntStream.of(Query.members(shares.atoms(party)))
-                .boxed()
-                .max(Comparator.comparingDouble(member -> facts.profile(member).rows()))
-                .orElseThrow();
+        int atom = facts.largest(shares.atoms(party));
         Sample sample = facts.profile(atom).sample();
         int slots = facts.profile(atom).tallies().get(0).slots().length;
         long[] first = sample.column(holds.get(0).column());

@@ -68,6 +68,7 @@ public final class Planner {
                 best = best == null || cost(cuts) < cost(best) ? cuts : best;
             }
         }
+        best = best.tuned();
         Shares shares = best.shares();
         JoinOrder order = ordering.best(shares);
         return new Plan(
