@@ -101,6 +101,27 @@ tallies at 2,000 workers.
 - Trying fine pieces first dealt out cuts whose copies alone ruled them out. A star of 64 took 6.7 s, and takes 0.6 s
   now that coarse pieces go first and bound the rest (`378b1a0`).
 
+## Even buckets are not even cells
+
+`SkewTest` has three clearing houses, each with 11% of the payers and 11% of the payees, that never pay each other. On 250 workers
+the folded triangle has 9 buckets, and dealing made them perfectly even: a hub alone in each of three, the light keys in six. Yet
+the busiest cell had 1.28 times the mean, against a limit of 1.25. Tiles between two hubs were empty, and tiles between a hub and
+light keys 1.5 times as heavy as even ones. Tallies cannot see that, and `HeavyPairs` looks only for pairs that are too common.
+
+So when a table has heavy slots in two columns, `Crossings` forecasts the busiest cell of the chosen plan. If that is 5% above
+what the tallies say, `Cuts.tuned` deals again as if heavy slots weighed less or more, and keeps a gain of 2% or more. We did not
+count the sample cell by cell: a cell has about 600 of its 16,000 entries, so the noise, 4%, would be as large as the gain. The
+sample says only how often each heavy slot meets each other one, or any light one, and the exact tallies give the rest.
+
+| Rows in the busiest cell (times the mean) | Tallies alone | Six fixed factors, 0.6 to 1.4 | Five halving steps, kept |
+|---|--:|--:|--:|
+| Three clearing houses | 23,201 (1.28) | 22,624 (just over 1.25) | 22,457 (1.24), at 0.71 |
+| One hub in both directions | 19,923 (1.10) | 19,923 (1.10) | 19,114 (1.06), at 1.15 |
+
+Fixed factors were our first try, and too coarse: the forecast has a sharp least, where cells with two hubs overtake cells with one.
+The ten further dealings took 0.1 to 0.2 s in all on a busy machine. Other queries pay only for a look at their tallies. The margin is
+thin, and no factor widens it: the best forecast is 1.22 times the mean, and chance within the tiles adds the rest.
+
 ## Limits
 
 - Two heavy values that fall into one slot are treated as one, which costs copies that neither needs.
