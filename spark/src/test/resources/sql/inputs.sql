@@ -58,3 +58,8 @@ SELECT /*+ BROADCAST(c) */ count(*) FROM e a JOIN e b ON b.src = a.dst JOIN e c 
 -- Both uses of a WITH see the same draws.
 WITH drawn AS (SELECT src, rand() AS r FROM e) SELECT count(*) FROM drawn a JOIN drawn b ON a.r = b.r;
 --> 9
+
+-- Rows that differ only in a filter's column do not travel as one.
+WITH t AS (SELECT id % 2 AS k, id % 5 AS tag FROM range(0, 100, 1, 1))
+SELECT count(*) FROM t a JOIN t b ON a.k = b.k WHERE a.tag = 0 AND b.tag < 3;
+--> 600
