@@ -20,6 +20,7 @@
     <module>gateway</module>
     <module>cluster</module>
     <module>cli</module>
+    <module>faults</module>
   </modules>
 
   <properties>

@@ -1,0 +1,53 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>hypercube</groupId>
+    <artifactId>hypercube</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>hypercube-faults</artifactId>
+  <packaging>pom</packaging>
+
+  <!-- The harness is Python, and reaches the product only through ./hypercube. This only puts it in the full suite. -->
+  <profiles>
+    <profile>
+      <id>full</id>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <version>3.5.0</version>
+            <configuration>
+              <executable>${project.basedir}/run</executable>
+              <skip>${skipTests}</skip>
+            </configuration>
+            <executions>
+              <execution>
+                <id>checker</id>
+                <phase>integration-test</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <commandlineArgs>selftest</commandlineArgs>
+                </configuration>
+              </execution>
+              <execution>
+                <id>short-run</id>
+                <phase>integration-test</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <commandlineArgs>strike --seed 1 --machines 4 --transfers 300000 --seconds 80</commandlineArgs>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
+</project>
