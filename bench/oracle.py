@@ -24,9 +24,9 @@ class Oracle:
     def difference(self, sql, result):
         """How many rows the Parquet files in `result` lack, and how many they have too many, as multisets."""
         if sql not in self.answers:
-            self.answers[sql] = f"answer_{len(self.answers)}"
             self.db.execute(WRITTEN_ORDER)
-            self.db.execute(f"CREATE TABLE {self.answers[sql]} AS {sql}")
+            self.db.execute(f"CREATE OR REPLACE TABLE latest AS {sql}")
+            self._keep_latest(sql)
         expected, actual = self.answers[sql], f"read_parquet('{result}/*.parquet')"
         return tuple(
             self.db.execute(f"SELECT count(*) FROM (FROM {left} EXCEPT ALL FROM {right})").fetchone()[0]
@@ -36,10 +36,16 @@ class Oracle:
     def seconds(self, sql, runs):
         """The times of the better of the written join order and DuckDB's own, over the same Parquet files."""
         written = [self._time(WRITTEN_ORDER, sql) for _ in range(runs)]
+        if float("inf") not in written:
+            self._keep_latest(sql)
         own = []
         while len(own) < runs and float("inf") not in own:
-            own.append(self._time(OWN_ORDER, sql, give_up_after=1.5 * max(written)))
+            own.append(self._time(OWN_ORDER, sql, give_up_after=max(written)))
         return written if float("inf") in own else min(written, own, key=statistics.median)
+
+    def _keep_latest(self, sql):
+        self.answers[sql] = f"answer_{len(self.answers)}"
+        self.db.execute(f"ALTER TABLE latest RENAME TO {self.answers[sql]}")
 
     def _time(self, order, sql, give_up_after=None):
         self.db.execute(order)
@@ -48,7 +54,7 @@ class Oracle:
         alarm.start()
         start = time.perf_counter()
         try:
-            self.db.execute(f"CREATE OR REPLACE TABLE timed AS {sql}")
+            self.db.execute(f"CREATE OR REPLACE TABLE latest AS {sql}")
             return time.perf_counter() - start
         except (duckdb.InterruptException, duckdb.OutOfMemoryException):
             return float("inf")

@@ -40,7 +40,7 @@ def compare_times(files, run, options, record):
     if not options.no_pairwise:
         timers["pairwise"] = warm(options.pairwise_runs or options.runs, "pairwise", "--pairwise")
     if not options.no_check:
-        timers["DuckDB"] = lambda file: record.oracle().seconds(file.read_text(), options.runs)
+        timers["DuckDB"] = lambda file: record.oracle.seconds(file.read_text(), options.runs)
 
     print(f"{'seconds (median)':28}", *(f"{name:>10}" for name in timers))
     seconds = {name: {} for name in timers}

@@ -1,5 +1,6 @@
 """One benchmark's results: a folder that holds every answer that was timed, and the ratios that they earn."""
 
+import functools
 import json
 import statistics
 import sys
@@ -39,6 +40,7 @@ class Record:
         self.facts["ratios"].append(line)
         self._save()
 
+    @functools.cached_property
     def oracle(self):
         from oracle import Oracle  # Needs DuckDB, which --no-check does without.
 
@@ -48,8 +50,7 @@ class Record:
         """Prints the ratios, unless an answer is wrong."""
         answers = self.facts["answers"]
         if checked:
-            oracle = self.oracle()
-            differences = {name: oracle.difference(sql, self.folder / name) for name, sql in answers.items()}
+            differences = {name: self.oracle.difference(sql, self.folder / name) for name, sql in answers.items()}
             wrong = {name: difference for name, difference in differences.items() if any(difference)}
             for name, (missing, extra) in wrong.items():
                 print(f"WRONG {self.folder / name}: {missing:,} rows missing, {extra:,} too many")
