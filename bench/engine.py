@@ -37,6 +37,16 @@ class Engine:
     def run(self, *words):
         return self.finish(self.start(*words))
 
+    def shell(self, statements):
+        """Runs them all in one session, and gives the rows of all."""
+        script = ".mode json\n" + "".join(f"{statement};\n" for statement in statements)
+        command = [LAUNCHER, "shell", *self.place]
+        with self.log.open("a") as log:
+            shell = subprocess.run(command, input=script.encode(), stdout=subprocess.PIPE, stderr=log)
+        if shell.returncode:
+            sys.exit(f"`hypercube shell` ended with {shell.returncode}. See {self.log}.")
+        return [row for line in shell.stdout.splitlines() for row in json.loads(line)]
+
     def load(self, data):
         return self.run("load", *(f"{table}={data}/{table}" for table in TABLES))["version"]
 
