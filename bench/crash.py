@@ -15,6 +15,7 @@ def add_options(parser):
     parser.add_argument("--query", default="01", metavar="PREFIX", help="which reference query (default: 01)")
     parser.add_argument("--faults", nargs="+", choices=machine.SIGNALS, default=list(machine.SIGNALS))
     parser.add_argument("--at", nargs="+", type=int, default=[25, 50, 80], metavar="PERCENT")
+    parser.add_argument("--warm-up", metavar="PREFIX", help="a shorter query to run after each fault, to save time")
     machine.add_options(parser)
 
 
@@ -23,11 +24,12 @@ def measure(options, record):
     with engine.opened(options) as system:
         system.load(engine.data_for(system, options))
         overruns = []
+        warm_up = next(engine.QUERIES.glob(f"{options.warm_up or options.query}*.sql"))
 
         def run(name, fault=None, after_seconds=0):
             victim = machine.choose(system, options, "worker")
             # Executors that have just started are slow, and one has just started after every fault.
-            system.run("query", file)
+            system.run("query", warm_up if overruns else file)
             out = record.folder / name
             query = system.start("query", file, "--out", out)
             if fault:
