@@ -68,6 +68,7 @@
           <version>3.5.3</version>
           <configuration>
             <argLine>@${maven.multiModuleProjectDirectory}/jvm.options -Xmx6g</argLine>
+            <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
           </configuration>
         </plugin>
         <plugin>

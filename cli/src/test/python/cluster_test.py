@@ -1,7 +1,9 @@
 """Acknowledged loads outlive any one machine. Each class has a cluster of its own, so they can run side by side."""
 
 import json
+import os
 import signal
+import sys
 import tempfile
 import time
 import unittest
@@ -117,4 +119,6 @@ def alive(pid):
 
 
 if __name__ == "__main__":
-    unittest.main(warnings="ignore")
+    passed = unittest.main(warnings="ignore", exit=False).result.wasSuccessful()
+    sys.stdout.flush()
+    os._exit(0 if passed else 1)  # The client's threads go on retrying the stopped gateways, and Python would wait.

@@ -6,6 +6,7 @@ import os
 import pathlib
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -19,6 +20,16 @@ from pyspark.sql import SparkSession
 ADMIN_TOKEN = "an-admin-token-for-tests"
 SECRET = "a-cluster-secret-for-tests"
 ACCOUNTS = 300
+
+
+def pytest_sessionfinish(session):
+    """The client's threads go on retrying the stopped gateway, and Python would wait for them at exit."""
+
+    def leave():
+        sys.stdout.flush()
+        os._exit(int(session.exitstatus))
+
+    session.config.add_cleanup(leave)
 
 
 def free_port():

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
  * are cut to fit the data's skew; and the cheapest wins.
  */
 public final class Planner {
-    private static final double SHIP_NANOS = 100;
+    private static final double SHIP_NANOS = 200;
+    private static final double LOCAL_SHIP_NANOS = 100;
     private static final double VISIT_NANOS = 60;
     private static final double STEP_NANOS = 30;
     private static final double REQUEST_NANOS = 100_000;
@@ -170,7 +171,7 @@ public final class Planner {
     private double workNanos(Shares shares) {
         double requests =
                 capacity.machines() * Math.min(4.0, shares.layout().parties().size());
-        return SHIP_NANOS * shares.rows()
+        return (capacity.machines() > 1 ? SHIP_NANOS : LOCAL_SHIP_NANOS) * shares.rows()
                 + VISIT_NANOS * shares.visits() * (fits(shares) ? 1 : Refinement.repeats(shares, refinement(shares)))
                 + STEP_NANOS * ordering.steps()
                 + shares.cells() * (CELL_NANOS + REQUEST_NANOS * requests);

@@ -41,6 +41,9 @@ public final class Placement {
     /** Cells of at most half the rows can always be dealt to this many executors so that none has more than half. */
     private static final int SAFE_EXECUTORS = 3;
 
+    /** A wave of cells is the last if it has work for at most one attempt in this many. */
+    private static final int LAST_WAVE = 6;
+
     /** What the host knows. */
     public interface Cluster {
         long millis();
@@ -105,6 +108,7 @@ public final class Placement {
     private int unsealed;
     private int finishedSlices;
     private long usualFetchMillis;
+    private long longestLotMillis;
     private long startedMillis;
     private long reapedMillis;
 
@@ -246,6 +250,7 @@ public final class Placement {
         if (isNeededByHeir(worker) && mayDecline(worker, PATIENCE_WITH_HEIR_MILLIS)) {
             return dismiss(worker, new Answer.Decline());
         }
+        cutLastWave(worker);
         Optional<Lot> next = lots.unattended().stream().findFirst();
         for (int id : held) {
             if (!lots.get(id).waiting.isEmpty()) {
@@ -271,6 +276,29 @@ public final class Placement {
             }
         }
         return take(worker, lot, held);
+    }
+
+    /** A few cells more than there are executors, as after an early loss, would otherwise double the join's time. */
+    private void cutLastWave(Worker worker) {
+        int left = lots.unattended().size();
+        if (left > 0 && left * LAST_WAVE <= workers.size() && !worker.taken.isEmpty() && cluster.hasSlotsToSpare()) {
+            Lot lot = lots.unattended().iterator().next();
+            if (!lot.fetched) {
+                cut(lot, Math.min(spare() - lots.owedRows(), slack() - orphanedRows() - ledger.largestExposure()));
+            }
+        }
+    }
+
+    private void cut(Lot lot, long extraRows) {
+        int pieces = lots.cut(lot, extraRows);
+        if (pieces > 1) {
+            note("Cell %d is cut into %d parts".formatted(lot.cell, pieces));
+        }
+    }
+
+    /** What may yet be fetched for speed alone. */
+    private long spare() {
+        return (long) ((1 + SPARE) * ledger.estimate()) - ledger.rows();
     }
 
     /** The last fresh seats are kept for executors that have nothing yet, or the rest would fall on too few. */
@@ -343,15 +371,19 @@ public final class Placement {
     private Optional<Lot> neediest(Worker worker) {
         long exposure = ledger.exposure(worker.attempt.executor());
         long affordable = Math.min(slack() - ledger.largestExposure(), (slack() - exposure) / 2);
-        long spare = (long) ((1 + SPARE) * ledger.estimate()) - ledger.rows();
         Optional<Lot> neediest = lots.attended().stream()
-                .filter(lot -> lot.rows() <= affordable && (lot.rows() <= spare || millisLeft(lot) > URGENT_MILLIS))
+                .filter(lot -> lot.rows() <= affordable && (lot.rows() <= spare() || isUrgent(lot)))
                 .filter(lot -> millisLeft(lot) > Math.max(WORTH_HELPING_MILLIS, 2 * usualFetchMillis))
                 .max(Comparator.comparingLong(this::millisLeft));
         neediest = neediest.filter(lot -> lot.rows() <= slack() - orphanedRows());
         neediest.ifPresent(lot -> note("Executor %s helps with cell %d, which is far behind the others"
                 .formatted(worker.attempt.executor(), lot.cell)));
         return neediest;
+    }
+
+    /** Being long is not enough: the lot must be far slower than any that has ended, as on a machine that crawls. */
+    private boolean isUrgent(Lot lot) {
+        return longestLotMillis > 0 && millisLeft(lot) > Math.max(URGENT_MILLIS, 2 * longestLotMillis);
     }
 
     private long millisLeft(Lot lot) {
@@ -427,6 +459,9 @@ public final class Placement {
             long millis = cluster.millis() - worker.sinceMillis;
             cellMillis[lot.cell] += millis;
             finishedSlices++;
+            if (lot.waiting.isEmpty()) {
+                longestLotMillis = Math.max(longestLotMillis, cluster.millis() - lot.startedMillis + 1);
+            }
             if (worker.fetching) {
                 usualFetchMillis = usualFetchMillis == 0 ? millis + 1 : (7 * usualFetchMillis + millis) / 8 + 1;
             } else {
@@ -486,10 +521,7 @@ public final class Placement {
         dead.forEach(worker -> orphans.addAll(revoke(worker)));
         for (Lot lot : orphans) {
             if (lot.workers == 0 && lot.keeper == null && workers.size() > 1) {
-                int pieces = lots.cut(lot, slack() - orphanedRows() - ledger.largestExposure() / 2);
-                if (pieces > 1) {
-                    note("Cell %d is cut into %d parts".formatted(lot.cell, pieces));
-                }
+                cut(lot, slack() - orphanedRows() - ledger.largestExposure() / 2);
             }
         }
     }
