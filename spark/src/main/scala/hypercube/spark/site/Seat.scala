@@ -83,7 +83,10 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
     () => predicate.eval(tested)
   }
 
-  override def pulse(): Unit = Scheduler.stopIfKilled(task)
+  override def pulse(): Unit = {
+    Scheduler.stopIfKilled(task)
+    site.giveWay()
+  }
 
   private def emit(): Unit = {
     row = project(tuple)

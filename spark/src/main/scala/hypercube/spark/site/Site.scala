@@ -1,7 +1,7 @@
 package hypercube.spark.site
 
 import java.util.concurrent.{Executors, ThreadFactory}
-import java.util.concurrent.atomic.AtomicLong
+import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 
 import scala.collection.concurrent.TrieMap
 import scala.concurrent.{ExecutionContext, Future}
@@ -16,6 +16,7 @@ final class Site private (private val env: SparkEnv) {
   private[site] val storage = new Storage(env)
   private[site] val files = new ShuffleFiles(env)
   private[site] val serials = new AtomicLong
+  private val passes = new AtomicInteger
   private val cache = new SplitCache(storage)
   private val rounds = TrieMap.empty[Int, RoundSite]
   private val loader = Thread.currentThread.getContextClassLoader
@@ -48,6 +49,18 @@ final class Site private (private val env: SparkEnv) {
     env.executorId
   }
 
+  /**
+   * A pass holds up its query on every machine, and a join only on this one. So while there are passes for every
+   * core, a join rests, though never for so long that it would seem to have stopped.
+   */
+  private[site] def giveWay(): Unit = {
+    var rests = 0
+    while (passes.get >= cores && rests < Site.MostRests) {
+      Thread.sleep(Site.RestMillis)
+      rests += 1
+    }
+  }
+
   private[site] def round(id: Int): RoundSite = rounds.getOrElseUpdate(id, new RoundSite(id, this))
 
   private[site] def ask[T](round: Int, request: Request): T =
@@ -57,7 +70,9 @@ final class Site private (private val env: SparkEnv) {
     }
 
   private def obey(order: Order): Future[Array[Byte]] = order match {
-    case Order.Run(errand, splits) => runCached(errand, splits)
+    case Order.Run(errand, splits) =>
+      passes.incrementAndGet()
+      runCached(errand, splits).andThen(_ => passes.decrementAndGet())(ExecutionContext.parasitic)
     case Order.Evict(families) => Future { families.foreach(cache.evict); Array.emptyByteArray }(waitingThreads)
     case Order.Drop(round) => Future { rounds.remove(round).foreach(_.drop()); Array.emptyByteArray }(waitingThreads)
   }
@@ -98,6 +113,8 @@ final class Site private (private val env: SparkEnv) {
 }
 
 object Site {
+  private val RestMillis = 4L
+  private val MostRests = 10
   private var current: Option[Site] = None
 
   def here: Site = synchronized {
