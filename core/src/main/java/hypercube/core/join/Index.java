@@ -1,6 +1,9 @@
 package hypercube.core.join;
 
+import hypercube.core.query.Bounds;
+import hypercube.core.query.Query;
 import hypercube.core.tile.Hash;
+import java.util.stream.IntStream;
 
 /**
  * One atom's rows in one region, as a trie laid flat. The rows are sorted by their keys, so those that agree with what
@@ -10,8 +13,8 @@ import hypercube.core.tile.Hash;
  * as longs. A range is packed in a word, and 0 is the empty one.
  */
 public final class Index {
-    /** About what an index adds to each row. */
-    public static final int ROW_BYTES = 32;
+    /** A row's position, and its part of the hash table when a key has two rows. */
+    private static final int OVERHEAD_BYTES = 20;
 
     private static final int SHORT_RANGE = 8;
 
@@ -49,6 +52,17 @@ public final class Index {
             table[at] = keys[from];
             table[at + 1] = range(from, to);
         }
+    }
+
+    /** About what a row's mask and its place in the indexes of all these atoms take. */
+    public static long rowBytes(Query query, long atoms) {
+        long measures = Bounds.measures(query.bounds()).stream()
+                .filter(measure -> Query.has(atoms, measure.atom()))
+                .count();
+        long keys = IntStream.of(Query.members(atoms))
+                .map(atom -> query.atom(atom).keys().size())
+                .sum();
+        return Long.BYTES * (1 + keys + measures) + (long) OVERHEAD_BYTES * Long.bitCount(atoms);
     }
 
     static long range(int from, int to) {

@@ -7,6 +7,7 @@ import hypercube.core.survey.Profile;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ public final class Planner {
     /** What the pieces of a cell that is too large may take, beside its packed blocks. */
     private static final double PIECE_OF_MEMORY = 0.7;
 
+    /** Pieces also repeat the join's first steps, and go through the disk. */
+    private static final double PIECEWISE_DOUBT = 1.3;
+
     private static final double WORTH_SHARING_AFTER_LOSS_ROWS = 300_000;
 
     private final Query query;
@@ -42,6 +46,7 @@ public final class Planner {
     private final Capacity capacity;
     private final Layouts layouts;
     private final Ordering ordering;
+    private final Map<Long, Long> indexBytes = new HashMap<>();
 
     public Planner(Query query, List<Profile> profiles, Means means, Capacity capacity) {
         this.query = query;
@@ -165,7 +170,7 @@ public final class Planner {
         double waves = Math.ceil((double) shares.cells() / capacity.machines());
         double time = work * busiest * waves + work / capacity.machines() * (capacity.queries() - 0.75);
         double exposed = capacity.machines() >= 3 && busiest > MOST_IN_ONE_CELL ? 1000 * busiest : 1;
-        return time * stuck * exposed;
+        return time * stuck * exposed * (fits(shares) ? 1 : PIECEWISE_DOUBT);
     }
 
     private double workNanos(Shares shares) {
@@ -188,7 +193,8 @@ public final class Planner {
         return shares.parties()
                 .mapToDouble(party -> shares.load(party)
                         * (PACKED_AND_SPARE * facts.rowBytes(shares.atoms(party))
-                                + Index.ROW_BYTES * Math.min(3, Long.bitCount(shares.atoms(party)))))
+                                + indexBytes.computeIfAbsent(
+                                        shares.atoms(party), atoms -> Index.rowBytes(query, atoms))))
                 .sum();
     }
 

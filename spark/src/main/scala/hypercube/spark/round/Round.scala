@@ -106,7 +106,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
       id,
       ready.plan.query,
       ready.plan.order,
-      Cargo.byAtom(block.query, ready.pass.routing),
+      Cargo.byAtom(ready.plan.query, ready.pass.routing),
       block.tuples,
       counted,
       inputs.scan.getNumPartitions,
@@ -122,7 +122,9 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
     val cores = math.max(1, desk.scheduler.slots / machines)
     // For given workers, the plan does not depend on what else happens to be running.
     val queries =
-      if (tuning.workers.isDefined) 1 else math.max(desk.traffic.size, if (tuning.share) Round.NightQueries else 1)
+      if (tuning.workers.isDefined) 1
+      else if (tuning.share) Round.NightQueries
+      else math.min(desk.traffic.size, Round.NightQueries).max(1)
     val memory = Site.cellBytes(desk.sites.values.minOption.getOrElse(1L << 30)) / Seq(cores, queries, 2).min
     new Capacity(tuning.workers.toJavaPrimitive, machines, cores, tuning.cellBytes.getOrElse(memory), queries)
   }
@@ -159,7 +161,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
 private object Round {
   private val RowsProperty = "hypercube.rows"
 
-  /** A night's queries come in a crowd, also the first of them. */
+  /** A night's queries come in a crowd, also the first. Reckoning with a larger one only makes the last run long. */
   private val NightQueries = 8
   private val TaskNanos = 15e6
   private val SlicesPerSeat = 6
