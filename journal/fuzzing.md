@@ -1,0 +1,102 @@
+# Testing the join from outside
+
+## The problem
+
+A row lost between a band's edge, a folded cell and a split value does not crash anything, and no analyst would notice
+it. So the fuzzer and most of the tests in `spark/` were written before the engine, from the issues alone, and not by
+its author.
+
+## The fuzzer
+
+`spark/src/test/java/hypercube/spark/fuzz` draws tables, a join, and settings, all from one seed. 600 seeds run in CI.
+For others:
+
+    mvn test -Pfull -pl spark -am -Dtest=FuzzerTest -Dsurefire.failIfNoSpecifiedTests=false \
+        -Dfuzz.first=1000 -Dfuzz.count=100000        # -Dfuzz.rows=200000 for large tables, -Dcores=N
+
+A case fails on a wrong multiset, an error, a fallback that is not an outer, semi or anti join, more rounds than the query
+needs, or rows shuffled outside 0.9 to 1.1 of the estimate. It is then shrunk and printed as SQL to paste into Spark.
+
+**Two oracles.** Spark's own joins mean exactly what we must mean, but would double the cost. DuckDB, in process, is
+much cheaper, but with the engine absent it disagreed with Spark on 67 of the first
+1,500 queries, mostly over decimal rounding, floats, overflow, collations and -0.0 inside structs. Keeping such queries
+out would have removed the very cases that bands and keys get wrong. So DuckDB is asked first, and Spark decides where it
+differs. Spark also decides one case in 16 regardless, lest the engine share a mistake with DuckDB.
+
+**Steering.** A random join is nearly always empty or huge. DuckDB counts each draw first, and all the huge ones and most
+of the empty ones are drawn again.
+
+**Reaching the means.** At first only 75 of 1,000 plans used a band: most drawn bands had one edge, and one NaN in a
+column turns its bands off. After drawing more windows and fewer NaNs it is one in seven. The tally counts each of the 16
+combinations of folding, bands, pruning and splitting, and every run of a few thousand meets them all.
+
+## The count
+
+The aim was 100,000 queries. **37,701 were run**, on a few cores of a busy machine while the engine was still
+changing; a query costs 0.2 to 0.3 core-seconds, most of it Spark's. No seed is counted twice.
+
+| Engine at | Queries | Agreed | Of those, not empty | Undefined | Failed |
+|---|--:|--:|--:|--:|--:|
+| `81b3361`, `d5ca6d5` | 5,251 | 5,250 | 4,420 | 0 | 0 |
+| `e674026` | 25,500 | 25,488 | 21,543 | 10 | 2 |
+| `736f8cb` | 6,750 | 6,750 | 5,676 | 0 | 0 |
+| `e674026`, tables of up to 200,000 rows | 200 | 200 | 173 | 0 | 0 |
+| **All** | 37,701 | 37,688 | 31,812 | 10 | 2 |
+
+No answer was wrong and no estimate was missed. The failures were the fuzzer's own: a semi or anti join that Spark pushed
+into a union was taken for an unexpected fallback (see below).
+
+## What it found, and what it did not
+
+The wrong guess was that the bugs would be in the routing, the bands or the kernel. The fuzzer found none there. Every bug
+was where the engine meets Spark, and was found by a query written by hand to hurt, most of them after reading the code:
+
+| Bug | Effect | Test |
+|---|---|---|
+| The threads of a pass over shared columns shared one copy of the expressions, and so a lambda's variable | **Wrong answer**: 45,740 rows for 50,000 | `SharedColumnsTest` |
+| Which task gives which rows differs from run to run, and `randomSplit` assumes that it does not | **Wrong answer**: 3,009 rows in the splits of 3,000 | `ActionsTest` |
+| Two subqueries that call the same non-deterministic function were taken for one table | **Wrong answer**: both saw the same draws | `ChanceInputTest` |
+| `VALUES` that differ only in the sign of a zero were taken for one table | **Wrong answer**: -0.0 for 0.0 | `keys.sql` |
+| A scan's filter lost the `IS NOT NULL` that guarded a function | The function was called on NULL | `ActionsTest` |
+| A join in a recursive `WITH` was planned before its input existed | Internal error | `around.sql` |
+| `x IN (subquery) OR ...` could not be named among the fallbacks | Error, even with the engine off | `around.sql` |
+| Spark's nested loops read a block's output many times | `SLACK_EXHAUSTED` | `ActionsTest` |
+
+The fuzzer's tables are too small for threads to race, and it draws only the SQL that its author thought of. A large
+count shows that the routing is right; it does not show that the extension is.
+
+## Does it notice?
+
+Three bugs were planted in the core, one at a time:
+
+| Planted | Result |
+|---|---|
+| Any side of a split value may spread | 58 wrong answers in 600 queries |
+| Equal rows are combined although they serve different atoms | Not noticed in 500 queries; `inputs.sql` now has a case that notices |
+| A row that just touches a band's upper cut is not sent beyond it | Not noticed in 250 queries. Bounds carry slack, so no matching row should lie exactly there |
+
+## What the tests had wrong
+
+- Spark pushes a `LIMIT` into the sides of a bare product, and a semi join into a block or into each branch of a union. The
+  fuzzer took the extra round or fallback for a failure, and now allows just these.
+- The first triangle over "three values" had only three payees, so a few dozen rows could be in a triangle, and 30 of
+  250 workers had any. The star keeps that data. The triangle has three clearing houses instead, which showed a real
+  imbalance of 1.28 times at 250 workers; `f0ad96f` brought it to 1.24.
+
+## Programs that know nothing of us
+
+Once each, on 6 threads of a busy machine, with equal results (`DataFramesTest` with `-Dtransfers=2000000`, and
+`StockSparkIT`):
+
+| | With the extension | Without |
+|---|--:|--:|
+| GraphFrames' triangle motif, 2 million transfers | 2.2 s | 71.7 s |
+| A triangle of DataFrame joins, 2 million transfers | 8.2 s | 72.1 s |
+| The `pyspark` package and the jar, 300,000 edges with string keys, all cores | 2.0 s | 3.9 s |
+
+## Left as it is
+
+- `rdd.union(rdd)` of one join's RDD reads each partition twice within a stage, and is refused with `SLACK_EXHAUSTED`.
+  The union of DataFrames works.
+- A condition that overflows on some pair of rows may raise its error in one order of joining and not in another, as in
+  Spark itself. The fuzzer counts such a query as undefined.
