@@ -33,7 +33,7 @@ seven clusters at once, each of 5 VMs and a client's. There, each cluster got th
 power losses, partitions both ways and one way, freezes, delay with loss, and clock jumps. Heartbeats between the VMs, and a file that was
 never synced, were the evidence; two power losses left that file intact and are not counted.
 
-**No acknowledged load was lost, and no result was wrong, partial or of mixed versions.** Locally, the 23 kinds of fault met 119 of their 138
+**No acknowledged load was lost, and no result was wrong, partial or of mixed versions.** Locally, the 23 kinds of fault met 113 of their 138
 pairings with the six phases that we aim at. Packet loss and the crawling link struck only once each there.
 
 ## What it found
