@@ -89,7 +89,6 @@ final class Court implements AutoCloseable {
                 .isPresent();
         boolean mustRun = joined && query.around().equals(Query.ALONE) && !traits.contains("decided by Spark");
         int rounds = query.mostRounds();
-        mustRun = false; /*TMP*/
         if (outcome.rounds() > rounds || mustRun && outcome.rounds() == 0) {
             return new Failed("wrong rounds", outcome.rounds() + " rounds where " + rounds + " were expected");
         }
