@@ -151,8 +151,9 @@ public final class Placement {
         return lots.cellRows();
     }
 
-    public synchronized boolean isFinished() {
-        return unsealed == 0;
+    /** The seats that are not yet sealed. With none, the join is finished. */
+    public synchronized int openSeats() {
+        return unsealed;
     }
 
     public synchronized boolean hasUnattendedWork() {

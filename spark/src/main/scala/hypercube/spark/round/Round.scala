@@ -52,11 +52,10 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
         desk.tellAll(Order.Drop(id))
         desk.context.parallelize(Seq.empty[InternalRow], 1)
       } { work =>
-        val cells = math.min(work.plan.grid.cells.size, work.placement.seats)
-        ticket.admit(work.plan.cellBytes * cells, desk.sites.values.map(Site.cellBytes).sum)
+        admit(ticket, work)
         def claimed(fetchMillis: Long): Unit = {
           progress.fetched(fetchMillis)
-          if (work.placement.isFinished) ended.run() else ticket.beginJoining()
+          if (work.placement.openSeats == 0) ended.run() else ticket.beginJoining()
         }
         join(inputs, work, counted, claimed, ended)
       }
@@ -66,6 +65,14 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
         desk.tellAll(Order.Drop(id))
         throw failure
     }
+  }
+
+  /** An executor with one core holds one cell at a time, so there the slots admit only what fits. */
+  private def admit(ticket: Traffic#Ticket, work: Ready): Unit = if (capacity.cores > 1) {
+    val memories = desk.sites.values.map(Site.cellBytes)
+    val cellBytes = math.min(work.plan.cellBytes, memories.maxOption.getOrElse(0L))
+    val (cells, placement) = (work.plan.grid.cells.size, work.placement)
+    ticket.admit(() => cellBytes * math.min(cells, placement.openSeats), memories.sum)
   }
 
   /** None if some atom has no rows. */

@@ -17,17 +17,21 @@ private final class Traffic {
   }
 
   final class Ticket private[Traffic] {
-    private var heldBytes = 0L
+    private var heldBytes = () => 0L
     private var admittedNanos = 0L
     @volatile private var joining = false
 
-    /** Waits until `bytes` of `capacity` are free, or nothing else holds any. Small joins pass the large ones. */
-    def admit(bytes: Long, capacity: Long): Unit = Traffic.this.synchronized {
-      def taken = rounds.iterator.filter(_.counts).map(_.heldBytes).sum
+    /**
+     * Waits until `needed` of `capacity` are free, or nothing else holds any. Small joins pass the large ones. What a
+     * join needs shrinks as it ends, so its last cells keep nobody waiting.
+     */
+    def admit(needed: () => Long, capacity: Long): Unit = Traffic.this.synchronized {
+      val bytes = needed()
+      def taken = rounds.iterator.filter(_.counts).map(_.heldBytes()).sum
       while (bytes > capacity / Traffic.SmallFraction && taken > 0 && taken + bytes > capacity) {
-        Traffic.this.wait(Traffic.GraceMillis)
+        Traffic.this.wait(Traffic.PollMillis)
       }
-      heldBytes = bytes
+      heldBytes = needed
       admittedNanos = System.nanoTime
     }
 
@@ -47,5 +51,6 @@ private final class Traffic {
 
 private object Traffic {
   private val SmallFraction = 50
+  private val PollMillis = 100L
   private val GraceMillis = 5000L
 }
