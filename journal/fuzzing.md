@@ -79,6 +79,7 @@ Three bugs were planted in the core, one at a time:
 
 - Spark pushes a `LIMIT` into the sides of a bare product, and a semi join into a block or into each branch of a union. The
   fuzzer took the extra round or fallback for a failure, and now allows just these.
+- The check that a join ran in a round at all was left switched off in all the runs counted above. It is on since `feea644`.
 - The first triangle over "three values" had only three payees, so a few dozen rows could be in a triangle, and 30 of
   250 workers had any. The star keeps that data. The triangle has three clearing houses instead, which showed a real
   imbalance of 1.28 times at 250 workers; `f0ad96f` brought it to 1.24.
