@@ -145,4 +145,17 @@ class ActionsTest {
             String name, Function<Dataset<Row>, List<Row>> read) {
         return named(name, read);
     }
+
+    /** The second run maps its splits again, as a run that has lost an executor does, and needs the filter for it. */
+    @Test
+    void aBroadcastKeyFilterOutlivesACollection() throws InterruptedException {
+        var pruned = LocalSpark.session(Map.of("spark.hypercube.eager", true))
+                .sql("SELECT a.id FROM range(60000) a JOIN range(200000) b ON b.id = 3 * a.id");
+        assertEquals(60_000, pruned.collectAsList().size());
+        for (int collection = 0; collection < 3; collection++) {
+            System.gc();
+            Thread.sleep(300);
+        }
+        assertEquals(60_000, pruned.collectAsList().size());
+    }
 }

@@ -44,6 +44,8 @@ public final class Placement {
     /** A wave of cells is the last if it has work for at most one attempt in this many. */
     private static final int LAST_WAVE = 6;
 
+    private static final double MOSTLY_DONE = 0.6;
+
     /** What the host knows. */
     public interface Cluster {
         long millis();
@@ -382,9 +384,11 @@ public final class Placement {
         return neediest;
     }
 
-    /** Being long is not enough: the lot must be far slower than any that has ended, as on a machine that crawls. */
+    /** Being long is not enough: most work must be done, and the lot far slower than any that has ended. */
     private boolean isUrgent(Lot lot) {
-        return longestLotMillis > 0 && millisLeft(lot) > Math.max(URGENT_MILLIS, 2 * longestLotMillis);
+        return progress() > MOSTLY_DONE
+                && longestLotMillis > 0
+                && millisLeft(lot) > Math.max(URGENT_MILLIS, 2 * longestLotMillis);
     }
 
     private long millisLeft(Lot lot) {

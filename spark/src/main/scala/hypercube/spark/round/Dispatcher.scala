@@ -14,7 +14,7 @@ import org.apache.spark.sql.hypercube.Scheduler
 /**
  * Answers the tasks of one round's join: what to do next, and where the map outputs are.
  *
- * @param errand the serialised map pass
+ * @param errand the map pass. Spark keeps its broadcast key filters only for as long as it is held here
  * @param claimed is told of each request for work, and how long the slice before it waited for tiles
  */
 private final class Dispatcher(
@@ -22,7 +22,7 @@ private final class Dispatcher(
     scheduler: Scheduler,
     mapped: Mapped,
     partitions: Array[Partition],
-    errand: Array[Byte],
+    errand: Errand,
     claimed: Long => Unit) {
   private var outputs = mapped.outputs.sortBy(_.server.executor).toArray
   private var version = 0
@@ -86,7 +86,7 @@ private final class Dispatcher(
         throw new SlackExhaustedException(s"The output of split $split was lost ${remaps(split)} times")
       }
       remapping(split) = request.task
-      Remap(split, Wire.write(partitions(split)), errand)
+      Remap(split, Wire.write(partitions(split)), Wire.write(errand))
     }
     Located(version, Option.when(version != request.version)(outputs), remap)
   }

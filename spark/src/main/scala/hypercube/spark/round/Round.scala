@@ -105,7 +105,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
       counted: Boolean,
       claimed: Long => Unit,
       ended: Runnable): RDD[InternalRow] = {
-    val errand = Wire.write(inputs.errand(ready.pass))
+    val errand = inputs.errand(ready.pass)
     val dispatcher =
       new Dispatcher(ready.placement, desk.scheduler, ready.mapped, inputs.scan.partitions, errand, claimed)
     desk.open(id, dispatcher, ended)
