@@ -32,23 +32,29 @@ combinations of folding, bands, pruning and splitting, and every run of a few th
 
 ## The count
 
-The aim was 100,000 queries. **37,701 were run**, on a few cores of a busy machine while the engine was still
+The aim was 100,000 queries. **92,701 were run**, on a few cores of a busy machine while the engine was still
 changing; a query costs 0.2 to 0.3 core-seconds, most of it Spark's. No seed is counted twice.
 
 | Engine at | Queries | Agreed | Of those, not empty | Undefined | Failed |
 |---|--:|--:|--:|--:|--:|
-| `81b3361`, `d5ca6d5` | 5,251 | 5,250 | 4,420 | 0 | 0 |
+| `81b3361`, `15285eb` | 5,250 | 5,250 | 4,420 | 0 | 0 |
 | `e674026` | 25,500 | 25,488 | 21,543 | 10 | 2 |
-| `736f8cb` | 6,750 | 6,750 | 5,676 | 0 | 0 |
+| `736f8cb` | 41,501 | 41,491 | 35,001 | 9 | 1 |
+| `01ef708` | 20,250 | 20,242 | 17,193 | 8 | 0 |
 | `e674026`, tables of up to 200,000 rows | 200 | 200 | 173 | 0 | 0 |
-| **All** | 37,701 | 37,688 | 31,812 | 10 | 2 |
+| **All** | 92,701 | 92,671 | 78,330 | 27 | 3 |
 
-No answer was wrong and no estimate was missed. The failures were the fuzzer's own: a semi or anti join that Spark pushed
-into a union was taken for an unexpected fallback (see below).
+Two failures were the fuzzer's own: a semi or anti join that Spark pushed into a union was taken for an unexpected
+fallback (see below).
+
+**The third is a wrong answer that is not explained.** Seed 621666 failed once at `736f8cb`: a four-ring over struct keys
+with a band, `ORDER BY ALL LIMIT 7`, `spark.hypercube.share` on, 12 workers and 2 slices. The run was stopped before it had
+printed the two answers, so we do not know which rows differed. The same seed then agreed 1,176 times on that commit, so
+the cause is a race or a rare state, in the engine or in an oracle.
 
 ## What it found, and what it did not
 
-The wrong guess was that the bugs would be in the routing, the bands or the kernel. The fuzzer found none there. Every bug
+The wrong guess was that the bugs would be in the routing, the bands or the kernel. None was traced there. Every known bug
 was where the engine meets Spark, and was found by a query written by hand to hurt, most of them after reading the code:
 
 | Bug | Effect | Test |

@@ -82,7 +82,7 @@ final class Fuzzer {
             agreed.traits().forEach(this::count);
         } else if (verdict instanceof Failed failed) {
             count(FAILED);
-            System.out.printf("Seed %d failed: %s%n", seed, failed.kind());
+            System.out.printf("Seed %d failed: %s%n%s%n", seed, failed.kind(), failed.detail());
             if (count(FAILED + ": " + failed.kind()) <= REPRODUCTIONS_PER_KIND) reproduce(court, seed, trial, failed);
         } else {
             count("undefined");
