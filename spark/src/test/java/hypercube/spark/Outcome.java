@@ -60,6 +60,19 @@ public record Outcome(Answer answer, Report report) {
         return this;
     }
 
+    /** The same on two executors, where the estimate must also cover losing the one that may hold every cell. */
+    public Outcome assertOneRoundWithReserve() {
+        var plan = report.estimate().text();
+        assertEquals(List.of(), fallbacks(), plan);
+        assertEquals(1, rounds(), plan);
+        long planned = report.blocks().get(0).cellRows().stream()
+                .mapToLong(rows -> rows)
+                .sum();
+        assertEquals(planned, report.shuffledRows(), 0.1 * planned, plan);
+        assertEquals(Math.ceil(2 * planned / 1.5), report.estimate().rows(), plan);
+        return this;
+    }
+
     public Outcome assertAnswer(Answer expected) {
         assertTrue(answer.sorted().equals(expected.sorted()), () -> answer.against(expected));
         return this;

@@ -81,7 +81,7 @@ class SmallExecutorsTest {
         var outcome = Outcome.of(spark, """
                 SELECT count(*), sum(crc32(a.memo || b.memo))
                 FROM t a JOIN t b ON b.src = a.dst JOIN t c ON c.src = b.dst AND c.dst = a.src""");
-        outcome.assertAnswer(expected).assertOneRound();
+        outcome.assertAnswer(expected).assertOneRoundWithReserve();
         assertTrue(outcome.figure("worker_rows_max") >= rows);
         assertEquals(executors, executors(), "no executor died");
     }
@@ -96,7 +96,7 @@ class SmallExecutorsTest {
                             "SELECT a.id % 7 AS x, b.id % 5 AS y FROM range(700000) a JOIN range(715000) b ON a.id % 1000 = b.id % 1000")
                     .write()
                     .parquet(out);
-            new Outcome(new Answer(List.of()), watch.report()).assertOneRound();
+            new Outcome(new Answer(List.of()), watch.report()).assertOneRoundWithReserve();
         }
         assertEquals(executors, executors(), "no executor died");
         try (var duckDb = new DuckDb(LocalSpark.CORES)) {
