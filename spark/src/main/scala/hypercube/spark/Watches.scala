@@ -1,9 +1,10 @@
 package hypercube.spark
 
 import java.util.{UUID, WeakHashMap}
+import java.util.concurrent.ConcurrentHashMap
 import java.util.function.Consumer
 
-import scala.collection.concurrent.TrieMap
+import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.Estimate
 import org.apache.spark.sql.SparkSession
@@ -17,7 +18,7 @@ private object Watches {
   private val Property = "hypercube.watch"
   private val Remembered = 16
 
-  private val open = TrieMap.empty[String, Watch]
+  private val open = new ConcurrentHashMap[String, Watch]().asScala
 
   /** Each session's last few, newest first, under their property or their execution. */
   private val recent = new WeakHashMap[SparkSession, List[(String, Watch)]]

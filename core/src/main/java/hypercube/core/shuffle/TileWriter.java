@@ -16,7 +16,6 @@ import java.util.List;
 /** The map side: routes the rows of some splits, and packs each once into a block of its tile. */
 public final class TileWriter {
     private static final int MAX_ROUTED_ROWS = 1 << 19;
-    private static final int SEGMENT_BYTES = 24 << 20;
 
     /** Stores a segment: blocks in the order of their tiles, with the bytes that each tile has. */
     public interface Segments {
@@ -27,6 +26,7 @@ public final class TileWriter {
 
     private final Routing routing;
     private final int blockRows;
+    private final int segmentBytes;
     private final Segments segments;
     private final TileTotals totals;
     private final BlockWriter blocks = new BlockWriter();
@@ -41,9 +41,10 @@ public final class TileWriter {
     private long[] sortedMasks = new long[0];
     private int routed;
 
-    public TileWriter(Routing routing, int blockRows, Segments segments) {
+    public TileWriter(Routing routing, int blockRows, int segmentBytes, Segments segments) {
         this.routing = routing;
         this.blockRows = blockRows;
+        this.segmentBytes = segmentBytes;
         this.segments = segments;
         this.totals = new TileTotals(routing.tiles());
     }
@@ -127,7 +128,7 @@ public final class TileWriter {
         digest += Hash.route(tile) * weight;
         packed.add(new Packed(tile, block));
         packedBytes += block.length;
-        if (packedBytes >= SEGMENT_BYTES) {
+        if (packedBytes >= segmentBytes) {
             flush();
         }
     }

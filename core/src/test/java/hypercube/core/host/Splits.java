@@ -79,7 +79,10 @@ public final class Splits implements Passes {
                 query.atoms().stream().map(atom -> atom.source()).distinct().toList()) {
             for (int split = 0; split < count; split++) {
                 var writer = new TileWriter(
-                        routing, blockRows, (tileBytes, blocks) -> mapped.segments.add(byTile(tileBytes, blocks)));
+                        routing,
+                        blockRows,
+                        1 << 24,
+                        (tileBytes, blocks) -> mapped.segments.add(byTile(tileBytes, blocks)));
                 writer.write(
                         source,
                         split,

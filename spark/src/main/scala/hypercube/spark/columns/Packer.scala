@@ -62,7 +62,7 @@ object Packer {
 
   /** Whole batches, and a column just under a mebibyte, which is what a collector's regions are multiples of. */
   private val ChunkRows = 31 * 4096
-  private val ChunkHeapBytes = 8 << 20
+  private val ChunkHeapBytes = 2 << 20
 
   private trait Appender {
     def append(row: InternalRow, to: ColumnBuilder): Unit

@@ -1,9 +1,10 @@
 package hypercube.spark.round
 
 import java.lang.ref.{Cleaner, WeakReference}
+import java.util.concurrent.ConcurrentHashMap
 
-import scala.collection.concurrent.TrieMap
 import scala.concurrent.Future
+import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
 import hypercube.spark.site.{Order, Refusal, Request, Wire}
@@ -21,8 +22,8 @@ private[spark] final class Desk private (val context: SparkContext) extends Spar
   private[round] val traffic = new Traffic
   private[round] val laggards = new Laggards(scheduler)
 
-  private val dispatchers = TrieMap.empty[Int, WeakReference[Dispatcher]]
-  private val atEnd = TrieMap.empty[Long, List[Runnable]]
+  private val dispatchers = new ConcurrentHashMap[Int, WeakReference[Dispatcher]]().asScala
+  private val atEnd = new ConcurrentHashMap[Long, List[Runnable]]().asScala
   private val post = new Post.Driver(SparkEnv.get, answer)
 
   context.addSparkListener(this)

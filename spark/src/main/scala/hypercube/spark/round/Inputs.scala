@@ -1,9 +1,8 @@
 package hypercube.spark.round
 
-import java.util.concurrent.{LinkedBlockingQueue, TimeUnit}
+import java.util.concurrent.{ConcurrentHashMap, LinkedBlockingQueue, TimeUnit}
 
-import scala.collection.concurrent.TrieMap
-import scala.collection.mutable
+import scala.collection.{concurrent, mutable}
 import scala.concurrent.ExecutionContext
 import scala.concurrent.duration.Deadline
 import scala.jdk.CollectionConverters._
@@ -27,7 +26,7 @@ private final class Inputs(session: SparkSession, desk: Desk, round: Int, block:
   private final class Opened(val scan: RDD[Rows], val keeping: Keeping, val resident: Option[Resident]) {
 
     /** By split, the executor that has it in memory. */
-    val homes: TrieMap[Int, String] = resident.fold(TrieMap.empty[Int, String])(_.homes)
+    val homes: concurrent.Map[Int, String] = resident.fold(new ConcurrentHashMap[Int, String]().asScala)(_.homes)
   }
 
   private val opened = block.sources.map(open)
@@ -137,7 +136,7 @@ private final class Inputs(session: SparkSession, desk: Desk, round: Int, block:
     case Some(resident) =>
       resident.settle()
       val columns = source.scanned.map(column => resident.columns.indexOf(column.name))
-      new Opened(resident.scan, Keeping.Shared(resident.scan.id, columns), Some(resident))
+      new Opened(resident.scan, Keeping.Shared(resident.scan.id, columns, resident.rows), Some(resident))
     case None =>
       val scan = Scans.rows(session, source.plan, source.scanned, source.hint)
       if (Scans.isPlain(source.plan)) new Opened(scan, Keeping.ForRound(scan.id), None)

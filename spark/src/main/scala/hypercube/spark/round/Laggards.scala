@@ -1,13 +1,15 @@
 package hypercube.spark.round
 
-import scala.collection.concurrent.TrieMap
+import java.util.concurrent.ConcurrentHashMap
+
 import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
 
 import org.apache.spark.sql.hypercube.Scheduler
 
 /** Executors that are alive and crawl. For a while, the splits that they held are scanned elsewhere. */
 private final class Laggards(scheduler: Scheduler) {
-  private val shunned = TrieMap.empty[String, Deadline]
+  private val shunned = new ConcurrentHashMap[String, Deadline]().asScala
 
   def add(executor: String): Unit = shunned(executor) = Laggards.Shunned.fromNow
 

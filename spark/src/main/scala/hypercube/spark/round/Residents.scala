@@ -1,9 +1,10 @@
 package hypercube.spark.round
 
+import java.util.concurrent.ConcurrentHashMap
 import java.util.concurrent.locks.ReentrantLock
 
-import scala.collection.concurrent.TrieMap
-import scala.collection.mutable
+import scala.collection.{concurrent, mutable}
+import scala.jdk.CollectionConverters._
 
 import hypercube.core.tile.Rows
 import hypercube.spark.columns.Words
@@ -15,10 +16,18 @@ import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 
 /** Some columns of a table that never changes, decoded once and kept in the executors' memory for every query. */
-private final class Resident(desk: Desk, val snapshot: String, val columns: Seq[String], val scan: RDD[Rows]) {
+private final class Resident(
+    desk: Desk,
+    val snapshot: String,
+    val columns: Seq[String],
+    val scan: RDD[Rows],
+    tableRows: Option[Long]) {
 
   /** By split, the executor that scanned it last. */
-  val homes: TrieMap[Int, String] = TrieMap.empty
+  val homes: concurrent.Map[Int, String] = new ConcurrentHashMap[Int, String]().asScala
+
+  /** By split, once it is settled. */
+  val rows = new Array[Long](scan.partitions.length)
 
   private val settling = new ReentrantLock
 
@@ -34,7 +43,15 @@ private final class Resident(desk: Desk, val snapshot: String, val columns: Seq[
           new Placed(scan, evenly(homeless)),
           Resident.keep(scan.id),
           homeless,
-          (index: Int, executor: String) => homes(homeless(index)) = executor)
+          (index: Int, kept: (String, Long)) => {
+            rows(homeless(index)) = kept._2
+            homes(homeless(index)) = kept._1
+          }
+        )
+      }
+      for (expected <- tableRows if rows.sum != expected) {
+        homes.clear()
+        throw new IllegalStateException(s"A scan of $snapshot gave ${rows.sum} rows, but the table has $expected")
       }
     } finally settling.unlock()
   }
@@ -66,7 +83,7 @@ private final class Resident(desk: Desk, val snapshot: String, val columns: Seq[
 }
 
 private object Resident {
-  private def keep(family: Int): (TaskContext, Iterator[Rows]) => String =
+  private def keep(family: Int): (TaskContext, Iterator[Rows]) => (String, Long) =
     (task, rows) => Site.here.keep(family, task.partitionId(), rows)
 }
 
@@ -86,7 +103,12 @@ private final class Residents(desk: Desk) {
             val words = table.output.filter(column => Words.hold(column.dataType)).map(_.name)
             val names = needed ++ widest.fold(if (words.size <= Residents.NarrowColumns) words else Nil)(_.columns)
             val columns = table.output.filter(column => names.contains(column.name))
-            new Resident(desk, snapshot, columns.map(_.name), Scans.rows(session, table, columns, None))
+            new Resident(
+              desk,
+              snapshot,
+              columns.map(_.name),
+              Scans.rows(session, table, columns, None),
+              Scans.statedRows(table))
           }
           recent.filterInPlace(_ ne resident).append(resident)
           if (recent.size > Residents.MaxTables) retire(recent.removeHead())

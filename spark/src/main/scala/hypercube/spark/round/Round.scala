@@ -15,7 +15,6 @@ import hypercube.spark.site._
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 
 /**
  * The way of one block: survey, plan, map, report, join.
@@ -157,16 +156,11 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
     val source = block.sources(block.query.atom(atom).source)
     val filters = source.selection.filters(atom)
     val unfiltered = filters.residual.isEmpty && filters.stated.forall(range => range == Range.notNull(range.column))
-    source.plan match {
-      case table: DataSourceV2Relation if unfiltered && table.table.properties.containsKey(Round.RowsProperty) =>
-        table.table.properties.get(Round.RowsProperty).toDouble
-      case _ => survey.unpruned.get(atom).statedRows
-    }
+    Scans.statedRows(source.plan).filter(_ => unfiltered).fold(survey.unpruned.get(atom).statedRows)(_.toDouble)
   }
 }
 
 private object Round {
-  private val RowsProperty = "hypercube.rows"
 
   /** A night's queries come in a crowd, also the first. Reckoning with a larger one only makes the last run long. */
   private val NightQueries = 8

@@ -10,6 +10,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.hypercube.Plans
 import org.apache.spark.sql.types.{DoubleType, FloatType}
 import org.apache.spark.sql.vectorized.ColumnarBatch
@@ -29,6 +30,12 @@ private[spark] object Scans {
         }
       case _ => plan.execute().mapPartitions(Packer.ofRows(_, types))
     }
+  }
+
+  /** The rows that a table says it has. */
+  def statedRows(plan: LogicalPlan): Option[Long] = plan match {
+    case table: DataSourceV2Relation => Option(table.table.properties.get("hypercube.rows")).map(_.toLong)
+    case _ => None
   }
 
   /** Whether computing it moves no row, and gives the same rows in the same order every time. */

@@ -21,8 +21,13 @@ private final class ChunkReader(errand: Errand, round: RoundSite, cache: SplitCa
     reading.keeping match {
       case Keeping.ForRound(family) =>
         cache.get[Chunk](family, split).map(_.iterator.map(chunk => narrow(source, chunk)(chunk)))
-      case Keeping.Shared(family, columns) =>
-        cache.get[Rows](family, split - reading.firstSplit).map(_.iterator.map(shared(source, columns)))
+      case Keeping.Shared(family, columns, rows) =>
+        // Many queries read these, so a damaged copy is never used. The split is scanned again instead.
+        val own = split - reading.firstSplit
+        cache
+          .get[Rows](family, own)
+          .filter(_.map(_.size.toLong).sum == rows(own))
+          .map(_.iterator.map(shared(source, columns)))
       case Keeping.BySpark => None
     }
   }
@@ -33,7 +38,7 @@ private final class ChunkReader(errand: Errand, round: RoundSite, cache: SplitCa
     reading.keeping match {
       case Keeping.ForRound(family) =>
         cache.through(family, split, scan.map(select(source, _).combined)).map(chunk => narrow(source, chunk)(chunk))
-      case Keeping.Shared(family, columns) =>
+      case Keeping.Shared(family, columns, _) =>
         cache.through(family, split - reading.firstSplit, scan).map(shared(source, columns))
       // These rows may come in another order next time, so they must not be combined.
       case Keeping.BySpark => scan.map(rows => narrow(source, rows)(select(source, rows)))
@@ -44,7 +49,7 @@ private final class ChunkReader(errand: Errand, round: RoundSite, cache: SplitCa
     val reading = errand.readings(errand.sourceOf(split))
     reading.keeping match {
       case Keeping.ForRound(family) => cache.has(family, split)
-      case Keeping.Shared(family, _) => cache.has(family, split - reading.firstSplit)
+      case Keeping.Shared(family, _, _) => cache.has(family, split - reading.firstSplit)
       case Keeping.BySpark => false
     }
   }

@@ -1,7 +1,7 @@
 package hypercube.spark.site
 
 import java.util.BitSet
-import java.util.concurrent.{LinkedBlockingQueue, ThreadLocalRandom, TimeUnit}
+import java.util.concurrent.{LinkedBlockingQueue, Semaphore, ThreadLocalRandom, TimeUnit}
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
@@ -80,7 +80,7 @@ private final class Delivery(val holding: Holding, site: Site, round: RoundSite,
       .map(index => outputs((index + rotation) % outputs.length))
       .filter(output => !arrived.get(output.splits(0)) && !underWay.get(output.splits(0)))
       .takeWhile { output =>
-        val room = bytes < Delivery.BatchBytes
+        val room = bytes < site.bufferBytes
         // Local files are read by the caller, so threads had better take them one by one.
         bytes += output.bytes * shareOfBytes * (if (output.server == round.server) 16 else 1)
         room
@@ -101,24 +101,43 @@ private final class Delivery(val holding: Holding, site: Site, round: RoundSite,
     private val pending = mutable.Map.from(batch.map(output => output.id -> new Pending(output)))
     private val pieces = new LinkedBlockingQueue[(Output, Try[Array[Byte]])]
 
-    def run(): Unit = {
+    /** By server, the pieces that have been taken off the queue. */
+    private val taken = batch.map(_.server -> new Semaphore(0)).toMap
+    @volatile private var over = false
+
+    def run(): Unit = try {
       pending.values.filter(_.pieces == 0).toSeq.foreach(commit)
       val (local, remote) = batch.filter(_.segments.nonEmpty).partition(_.server == round.server)
-      remote
-        .groupBy(_.server)
-        .values
-        .foreach(outputs => site.waitingThreads.execute(() => request(outputs)(pieces.put)))
-      if (local.nonEmpty) request(local)((receive _).tupled)
+      remote.groupBy(_.server).values.foreach(outputs => site.waitingThreads.execute(() => requestPaced(outputs)))
+      if (local.nonEmpty) request(segmentsOf(local))((receive _).tupled)
       while (pending.nonEmpty) {
         Scheduler.stopIfKilled(task)
-        Option(pieces.poll(Delivery.SilenceMillis, TimeUnit.MILLISECONDS)).fold(giveUpOnLost())((receive _).tupled)
+        Option(pieces.poll(Delivery.SilenceMillis, TimeUnit.MILLISECONDS)).fold(giveUpOnLost()) {
+          case (output, piece) =>
+            receive(output, piece)
+            taken(output.server).release()
+        }
+      }
+    } finally over = true
+
+    private def segmentsOf(outputs: Seq[Output]): Seq[(Long, Output)] =
+      outputs.flatMap(output => output.segments.map(_ -> output))
+
+    /** One output alone may be larger than memory, so its segments are asked for a few at a time. */
+    private def requestPaced(outputs: Seq[Output]): Unit = {
+      val segments = segmentsOf(outputs)
+      val segmentBytes = 1 + outputs.map(_.bytes).sum * shareOfBytes / segments.size
+      for (some <- segments.grouped(math.max(1, (site.bufferBytes / segmentBytes).toInt)) if !over) {
+        request(some)(pieces.put)
+        val asked = some.size * holding.manifest.runs.size
+        while (!over && !taken(outputs.head.server).tryAcquire(asked, Delivery.PollMillis, TimeUnit.MILLISECONDS)) {}
       }
     }
 
-    private def request(outputs: Seq[Output])(deliver: ((Output, Try[Array[Byte]])) => Unit): Unit = {
-      val owner = outputs.flatMap(output => output.segments.map(_ -> output)).toMap
+    private def request(segments: Seq[(Long, Output)])(deliver: ((Output, Try[Array[Byte]])) => Unit): Unit = {
+      val owner = segments.toMap
       for (run <- holding.manifest.runs.asScala) {
-        site.files.read(outputs.head.server, round.id, owner.keys.toSeq, run.from, run.to) { (segment, bytes) =>
+        site.files.read(segments.head._2.server, round.id, owner.keys.toSeq, run.from, run.to) { (segment, bytes) =>
           deliver((owner(segment), bytes))
         }
       }
@@ -162,7 +181,6 @@ private final class Delivery(val holding: Holding, site: Site, round: RoundSite,
 }
 
 private object Delivery {
-  private val BatchBytes = 32 << 20
   private val BatchOutputs = 128
   private val PollMillis = 50L
   private val SilenceMillis = 400L

@@ -13,8 +13,11 @@ object Keeping {
   /** Selected, in the executors' memory, for this round. */
   final case class ForRound(family: Int) extends Keeping
 
-  /** As scanned, in the executors' memory, for any query. `columns` are those of them that this one reads. */
-  final case class Shared(family: Int, columns: Seq[Int]) extends Keeping
+  /**
+   * As scanned, in the executors' memory, for any query. `columns` are those that this one reads, and `rows`
+   * how many each split must have.
+   */
+  final case class Shared(family: Int, columns: Seq[Int], rows: Array[Long]) extends Keeping
 
   /** As scanned, in Spark's own cache, because computing them again would be costly or give other rows. */
   case object BySpark extends Keeping

@@ -59,6 +59,7 @@ final case class MapPass(routing: Routing, blockRows: Int, rehearsal: Boolean) e
     val writer = new TileWriter(
       routing,
       blockRows,
+      round.bufferBytes,
       (tileBytes, blocks) => if (!rehearsal) segments += round.writeSegment(tileBytes, blocks.asScala))
     val digests = splits.map { case (split, chunks) =>
       split -> writer.write(errand.sourceOf(split), split, chunks.asJava)

@@ -2,10 +2,10 @@ package hypercube.spark.site
 
 import java.lang.ref.SoftReference
 import java.util.{BitSet, Collections, WeakHashMap}
-import java.util.concurrent.CancellationException
+import java.util.concurrent.{CancellationException, ConcurrentHashMap}
 
-import scala.collection.concurrent.TrieMap
 import scala.collection.mutable
+import scala.jdk.CollectionConverters._
 
 import hypercube.core.round.{Answer, Attempt}
 import hypercube.core.shuffle.Manifest
@@ -18,11 +18,13 @@ final class RoundSite private[site] (val id: Int, site: Site) {
     var keep = false
   }
 
-  private val memos = TrieMap.empty[Int, java.util.Map[AnyRef, SoftReference[Narrowed]]]
-  private val segments = TrieMap.empty[Long, Unit]
+  private val memos = new ConcurrentHashMap[Int, java.util.Map[AnyRef, SoftReference[Narrowed]]]().asScala
+  private val segments = new ConcurrentHashMap[Long, Unit]().asScala
   private val lots = mutable.Map.empty[Int, Held]
   @volatile private var located = Located(-1, Some(Array.empty), None)
   @volatile private var dropped = false
+
+  private[site] def bufferBytes: Int = site.bufferBytes
 
   private[site] def server: Server = site.files.here
 

@@ -1,10 +1,10 @@
 package hypercube.spark.site
 
-import java.util.concurrent.{Executors, ThreadFactory}
+import java.util.concurrent.{ConcurrentHashMap, Executors, ThreadFactory}
 import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 
-import scala.collection.concurrent.TrieMap
 import scala.concurrent.{ExecutionContext, Future}
+import scala.jdk.CollectionConverters._
 
 import hypercube.core.shuffle.Memory
 import hypercube.core.tile.Rows
@@ -18,10 +18,13 @@ final class Site private (private val env: SparkEnv) {
   private[site] val serials = new AtomicLong
   private val passes = new AtomicInteger
   private val cache = new SplitCache(storage)
-  private val rounds = TrieMap.empty[Int, RoundSite]
+  private val rounds = new ConcurrentHashMap[Int, RoundSite]().asScala
   private val loader = Thread.currentThread.getContextClassLoader
   private val cores = env.conf.getInt("spark.executor.cores", Runtime.getRuntime.availableProcessors)
   private val passThreads = ExecutionContext.fromExecutorService(Executors.newFixedThreadPool(cores, daemons("pass")))
+
+  /** What one thread may have in hand while it maps or fetches. Nothing accounts for it, so it is a small part of the heap. */
+  private[site] val bufferBytes: Int = math.min(24L << 20, Runtime.getRuntime.maxMemory / cores / 32).toInt
 
   /** For what only waits, such as connecting. */
   private[site] val waitingThreads =
@@ -43,11 +46,9 @@ final class Site private (private val env: SparkEnv) {
     Ran(env.executorId, Array(split), reader.isKept(split), Some(result))
   }
 
-  /** Keeps a split of a table for all queries, and returns this executor's name. */
-  def keep(family: Int, split: Int, scan: Iterator[Rows]): String = {
-    if (!cache.has(family, split)) cache.through(family, split, scan).foreach(_ => ())
-    env.executorId
-  }
+  /** Keeps a split of a table for all queries, and returns this executor's name and the split's rows. */
+  def keep(family: Int, split: Int, scan: Iterator[Rows]): (String, Long) =
+    (env.executorId, cache.through(family, split, scan).map(_.size.toLong).sum)
 
   /**
    * A pass holds up its query on every machine, and a join only on this one. So while there are passes for every

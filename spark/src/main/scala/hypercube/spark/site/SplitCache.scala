@@ -1,44 +1,54 @@
 package hypercube.spark.site
 
-import java.util.concurrent.atomic.AtomicInteger
-
-import scala.collection.concurrent.TrieMap
+import scala.collection.mutable
 
 import org.apache.spark.sql.hypercube.Storage
 
 /** The splits that an executor has scanned, for as long as Spark's memory manager lets it keep them. */
 private[spark] final class SplitCache(storage: Storage) {
-  private val splits = TrieMap.empty[(Int, Int), Seq[Int]]
-  private val drafts = new AtomicInteger
 
-  def get[T](family: Int, split: Int): Option[Seq[T]] = splits.get((family, split)).flatMap { numbers =>
-    val pieces = numbers.flatMap(storage.cached(family, _))
-    if (pieces.size < numbers.size) remove(family, split)
-    Option.when(pieces.size == numbers.size)(pieces.map(_.asInstanceOf[T]))
+  /** The pieces of one scan of a split. It is read only once it is whole, and never after it has lost a piece. */
+  private final class Entry(val split: Int) {
+    var numbers = Vector.empty[Int]
+    var whole = false
+    var spoiled = false
+  }
+
+  private val families = mutable.Map.empty[Int, List[Entry]].withDefaultValue(Nil)
+
+  def get[T](family: Int, split: Int): Option[Seq[T]] = whole(family, split).flatMap { entry =>
+    val pieces = entry.numbers.flatMap(storage.cached(family, _))
+    if (pieces.size < entry.numbers.size) discard(family, entry)
+    Option.when(pieces.size == entry.numbers.size)(pieces.map(_.asInstanceOf[T]))
   }
 
   /** Keeps the pieces as they are read, if they are read to the end and all fit. */
   def through[T <: AnyRef](family: Int, split: Int, pieces: Iterator[T]): Iterator[T] = {
-    // Until it is whole, it is filed under a number of its own, where evicting the family will find it.
-    val draft = (family, -1 - drafts.getAndIncrement())
-    var fits = true
-    splits(draft) = Nil
+    val entry = new Entry(split)
+    synchronized(families(family) ::= entry)
     pieces.tapEach { piece =>
-      val number = if (fits && splits.contains(draft)) storage.cache(family, piece) else None
-      number.foreach(added => splits(draft) = splits.getOrElse(draft, Nil) :+ added)
-      fits = number.isDefined
+      val number = if (synchronized(entry.spoiled)) None else storage.cache(family, piece)
+      val lost = synchronized {
+        entry.numbers ++= number
+        entry.spoiled || number.isEmpty
+      }
+      if (lost) discard(family, entry)
     } ++ {
-      if (fits)
-        splits.remove(draft).flatMap(splits.put((family, split), _)).foreach(_.foreach(storage.evict(family, _)))
-      else remove(family, draft._2)
+      if (has(family, split)) discard(family, entry) else synchronized { entry.whole = !entry.spoiled }
       Iterator.empty
     }
   }
 
-  def has(family: Int, split: Int): Boolean = splits.contains((family, split))
+  def has(family: Int, split: Int): Boolean = whole(family, split).isDefined
 
-  def evict(family: Int): Unit = splits.keys.filter(_._1 == family).foreach(key => remove(family, key._2))
+  def evict(family: Int): Unit = synchronized(families(family)).foreach(discard(family, _))
 
-  private def remove(family: Int, split: Int): Unit =
-    splits.remove((family, split)).foreach(_.foreach(storage.evict(family, _)))
+  private def whole(family: Int, split: Int): Option[Entry] =
+    synchronized(families(family).find(entry => entry.split == split && entry.whole))
+
+  private def discard(family: Int, entry: Entry): Unit = synchronized {
+    entry.spoiled = true
+    families.updateWith(family)(_.map(_.filter(_ ne entry)).filter(_.nonEmpty))
+    entry.numbers
+  }.foreach(storage.evict(family, _))
 }
