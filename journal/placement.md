@@ -44,3 +44,7 @@ A few cells beyond the number of executors, as after a loss during the map side,
 cut up like lost ones, within the same 8%.
 
 [Simulating placement](placement-simulation.md) found the rest.
+
+Cutting a lost cell into sub-grids has had one race against fetching it whole, on a ten-second query, and **lost it**: 11.2 s calm and
+10.5 s with a kill, against 7.9 s and 9.3 s. It stays because it hid the loss, which is what a long query needs. That is a
+judgement, and the race on a long query is still to be run.

@@ -1,0 +1,28 @@
+# What 64 VMs showed that one machine had not
+
+The tests passed on one machine. Then the night and the fuzzer ran on 64 one-core VMs ([figures](../docs/performance.md)).
+
+| Seen | Cause | Done |
+|---|---|---|
+| The ring of eight ran out of memory | The memory of its indexes was undercounted | Counted |
+| Most workers idle during the night | Admission held joins back while slots were free | `36f64c9` |
+| 1.26 times the estimate with no fault | Every long cell counted as urgent | See [placement](placement.md) |
+| Queries failed when a worker was lost | A key filter's broadcast had been cleaned before the retry needed it | `8a1032d`, with a test that fails without it |
+
+## One wrong answer in 112,000
+
+Of 112,000 fuzzed queries, 111,969 agreed with the reference (95,025 of them with rows), and 26 were undefined. Three shuffled less
+than their estimate, because a `LIMIT` stopped early. One raised an overflow in an inferred filter where Spark raised none (seed
+17800787; not fixed). **One gave a wrong answer** (seed 17603504), with sharing on, like [seed 621666](fuzzing.md) on one machine.
+
+The cache of splits had two ways to keep a split with rows missing:
+
+- It was a Scala `TrieMap`, which in 2.13.17 can lose an update while another thread iterates over it. A stress test of the map
+  alone lost 65 in 9.6 million rounds. A lost update there left a split cached as empty.
+- An eviction between a check and an update could revive a split without its first chunks.
+
+Both are gone. The cache gathers a split privately and publishes it under a lock, and no `TrieMap` is left anywhere. The rows of a
+resident table are also compared with the count in its snapshot, so that a like defect does not pass in silence.
+
+The wrong guess was that a standard concurrent collection needs no suspicion. The link from these races to the two seeds is by
+reading the code, not by replay, and the fuzzer has not been run at this volume since.
