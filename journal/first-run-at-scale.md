@@ -22,7 +22,7 @@ The cache of splits had two ways to keep a split with rows missing:
 - An eviction between a check and an update could revive a split without its first chunks.
 
 Both are gone. The cache gathers a split privately and publishes it under a lock, and no `TrieMap` is left anywhere. The rows of a
-resident table are also compared with the count in its snapshot, so that a like defect does not pass in silence.
+resident table are also counted, and a copy that has the wrong number is scanned again.
 
 The wrong guess was that a standard concurrent collection needs no suspicion. The link from these races to the two seeds is by
 reading the code, not by replay, and the fuzzer has not been run at this volume since.

@@ -50,7 +50,7 @@ fallback (see below).
 **The third is a wrong answer that is not explained.** Seed 621666 failed once at `736f8cb`: a four-ring over struct keys
 with a band, `ORDER BY ALL LIMIT 7`, `spark.hypercube.share` on, 12 workers and 2 slices. The run was stopped before it had
 printed the two answers, so we do not know which rows differed. The same seed then agreed 1,176 times on that commit, so
-the cause is a race or a rare state, in the engine or in an oracle.
+the cause is a race or a rare state. [Two races in the cache of splits](first-run-at-scale.md) would explain it, and were fixed later.
 
 ## What it found, and what it did not
 
