@@ -1,12 +1,11 @@
 package hypercube.gateway.result;
 
+import hypercube.store.table.RowWriterBuilder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Iterator;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
-import org.apache.parquet.hadoop.ParquetWriter;
-import org.apache.parquet.hadoop.api.WriteSupport;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
@@ -30,7 +29,7 @@ final class ParquetFile {
         conf.setBoolean(SQLConf.PARQUET_ANNOTATE_VARIANT_LOGICAL_TYPE().key(), true);
         conf.set(SQLConf.PARQUET_OUTPUT_TIMESTAMP_TYPE().key(), "TIMESTAMP_MICROS");
         long count = 0;
-        try (var writer = new Builder(new Sink(new FSDataOutputStream(out, null)))
+        try (var writer = new RowWriterBuilder(new Sink(new FSDataOutputStream(out, null)))
                 .withConf(conf)
                 .withCompressionCodec(CompressionCodecName.SNAPPY)
                 .withRowGroupSize(ROW_GROUP_BYTES)
@@ -40,23 +39,6 @@ final class ParquetFile {
             }
         }
         return count;
-    }
-
-    private static final class Builder extends ParquetWriter.Builder<InternalRow, Builder> {
-        Builder(OutputFile file) {
-            super(file);
-        }
-
-        @Override
-        protected Builder self() {
-            return this;
-        }
-
-        @Override
-        @SuppressWarnings("deprecation")
-        protected WriteSupport<InternalRow> getWriteSupport(Configuration conf) {
-            return new ParquetWriteSupport();
-        }
     }
 
     private static final class Sink extends PositionOutputStream implements OutputFile {

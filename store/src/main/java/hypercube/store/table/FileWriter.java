@@ -11,7 +11,6 @@ import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.mapreduce.Job;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.hadoop.ParquetWriter;
-import org.apache.parquet.hadoop.api.WriteSupport;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.DelegatingPositionOutputStream;
@@ -26,7 +25,6 @@ import org.apache.spark.sql.catalyst.types.PhysicalDataType;
 import org.apache.spark.sql.catalyst.types.PhysicalLongType;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetOptions;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetUtils;
-import org.apache.spark.sql.execution.datasources.parquet.ParquetWriteSupport;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.DecimalType;
 import org.apache.spark.sql.types.StructField;
@@ -97,7 +95,7 @@ public record FileWriter(
 
     /** Keys and times seldom repeat: a dictionary for them would be built only to be dropped, and deltas pack them. */
     private ParquetWriter<InternalRow> open(FSDataOutputStream out, Configuration configuration) throws IOException {
-        Builder builder = new Builder(new Target(out))
+        var builder = new RowWriterBuilder(new Target(out))
                 .withConf(configuration)
                 .withCompressionCodec(CompressionCodecName.SNAPPY)
                 .withWriterVersion(WriterVersion.PARQUET_2_0)
@@ -140,23 +138,6 @@ public record FileWriter(
         @Override
         public long defaultBlockSize() {
             return 0;
-        }
-    }
-
-    private static final class Builder extends ParquetWriter.Builder<InternalRow, Builder> {
-        Builder(OutputFile file) {
-            super(file);
-        }
-
-        @Override
-        protected Builder self() {
-            return this;
-        }
-
-        @Override
-        @SuppressWarnings("deprecation")
-        protected WriteSupport<InternalRow> getWriteSupport(Configuration configuration) {
-            return new ParquetWriteSupport();
         }
     }
 }
