@@ -25,4 +25,4 @@ Both are gone. The cache gathers a split privately and publishes it under a lock
 resident table are also counted, and a copy that has the wrong number is scanned again.
 
 The wrong guess was that a standard concurrent collection needs no suspicion. The link from these races to the two seeds is by
-reading the code, not by replay, and only 8,000 queries have been fuzzed since, without a failure: too few to show a race this rare.
+reading the code, not by replay, and only 20,000 queries have been fuzzed since, without a failure: too few to show a race this rare.
