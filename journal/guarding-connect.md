@@ -20,6 +20,25 @@ name from the parser; and turning our join off evades the limit on rows, since S
 Connect has no hook around a request. A plain query is therefore admitted by a rule, on the thread that Connect gives it, and ends
 with that thread.
 
+## A second reading
+
+The lists judge the *shape* of a request. A second reader asked what Spark does with the *strings* inside one that is allowed, and
+tried each suspicion with the stock client (`test_smuggling.py`; 15 of its 17 tests failed before the guards were extended).
+
+| Way in | What it gave an analyst | Closed by |
+|---|---|---|
+| The unit of `timestamp_add` or `timestamp_diff` in a DataFrame, which Spark pastes into generated Java | **Any code on the executors.** The probe got `System.getProperty("user.name")` back in an error | `FunctionGuard` wants a word. It had not looked at the registry that only DataFrames reach |
+| A file `_spark_metadata/0`, written with `save` in their own folder: a stream's log, which lists the files to read | **Another's result**, if it was partitioned | Spark is told to ignore such logs |
+| A hint such as `MERGE`, which leaves the join to Spark | No estimate, so no limit on rows | Hints are off in an analyst's session |
+| A Java user-defined type in a JSON schema | An instance of any such type on the class path. Spark 4.1.3 already refuses other classes | Spark's setting against it |
+| A Python one, in a schema or a Parquet footer | It reached an operator's client, which imports the class that it names. The stock client refuses its pickle | `TypeGuard` |
+| `compression` as an option of `from_json` | Any class on the class path loaded and initialised | `FunctionGuard` |
+| `EXISTS_DEFAULT` in a schema's metadata | By reading, not by trial: SQL evaluated on executors, whose registry of functions is whole | `TypeGuard` |
+
+The wrong guess was which mattered. We set out after user-defined types, the least of these; the worst came from searching Spark's
+code generators for a quoted `$variable`. These held: `${...}` in a setting's value, a subquery in a parameter or in a function's
+default, a computed `IDENTIFIER`, and paths in the names of pins and queries.
+
 ## The crowd
 
 `test_crowd.py` connects 400 stock Python clients over TLS, each with its own token, to one gateway with four cores, and has them all

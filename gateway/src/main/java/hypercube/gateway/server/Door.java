@@ -139,6 +139,8 @@ record Door(Desk desk) implements ServerInterceptor {
             var session =
                     sessions.getOrCreateIsolatedSession(key, Option.empty()).session();
             session.sessionState().conf().setConfString(Desk.CALLER, key.userId());
+            // A hint would hand a join to Spark, whose joins have no estimate and so no limit.
+            analyst.ifPresent(any -> session.conf().set("spark.sql.optimizer.disableHints", true));
         } catch (Exception closedOrMalformed) {
             // Spark is about to find the same, and says so in the words that its clients act on.
         }

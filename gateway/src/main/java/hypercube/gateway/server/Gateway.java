@@ -42,6 +42,9 @@ public final class Gateway {
                 .config(conf.setIfMissing("spark.app.name", "hypercube"))
                 .withExtensions(extensions -> {
                     extensions.injectPlanNormalizationRule(session -> new PlainQueries((SparkSession) session));
+                    if (adminToken.isPresent()) {
+                        Security.guardPlans(extensions);
+                    }
                     return BoxedUnit.UNIT;
                 })
                 .getOrCreate()

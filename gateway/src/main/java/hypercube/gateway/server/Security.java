@@ -2,20 +2,38 @@ package hypercube.gateway.server;
 
 import hypercube.gateway.Setting;
 import hypercube.gateway.access.FunctionGuard;
+import hypercube.gateway.access.TypeGuard;
+import hypercube.gateway.query.Desk;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.spark.SparkConf;
+import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.classic.SparkSession;
 import org.sparkproject.connect.grpc.util.CertificateUtils;
+import scala.runtime.BoxedUnit;
 
 /** Closes what Spark leaves open, before it starts. docs/security.md tells what is left to the network. */
 final class Security {
     private static final int MIN_TOKEN_LENGTH = 16;
+
+    private static final Map<String, String> CLOSED = Map.of(
+            "spark.authenticate", "true",
+            // Either would let a query's text read a file, a secret or the environment.
+            "spark.sql.runSQLOnFiles", "false",
+            "spark.sql.variable.substitute", "false",
+            // A log that an analyst has put in their own folder would list files elsewhere, and Spark would read those.
+            "spark.sql.streaming.fileStreamSink.ignoreMetadata", "true",
+            // Spark would make an instance of the class that a schema names, before any plan could be checked.
+            "spark.sql.udt.allowCreatingUDTFromString", "false");
 
     private Security() {}
 
@@ -34,13 +52,24 @@ final class Security {
             throw new IllegalArgumentException(
                     "A secure gateway needs spark.authenticate.secret, the same as the masters' and the workers'.");
         }
-        conf.set("spark.authenticate", "true");
-        // Either would let a query's text read a file, a secret or the environment.
-        conf.set("spark.sql.runSQLOnFiles", "false");
-        conf.set("spark.sql.variable.substitute", "false");
-        FunctionGuard.install();
+        CLOSED.forEach(conf::set);
+        new FunctionGuard(Security::refusal).install();
         protectPages(conf);
         return Optional.of(adminToken);
+    }
+
+    static void guardPlans(SparkSessionExtensions extensions) {
+        var guard = new TypeGuard(Security::refusal);
+        extensions.injectCheckRule(session -> plan -> {
+            guard.check(plan);
+            return BoxedUnit.UNIT;
+        });
+    }
+
+    private static CodedException refusal(String what) {
+        Desk desk = Desk.current();
+        var why = new CodedException(ErrorCode.FORBIDDEN, "A secure gateway does not allow " + what + ".");
+        return desk.audit().refused(desk.caller(SparkSession.active()).name(), "sql", why);
     }
 
     /** Spark's pages take their certificate only from a key store. */

@@ -11,6 +11,7 @@ import hypercube.gateway.access.User;
 import hypercube.gateway.access.Users;
 import hypercube.gateway.query.Desk;
 import hypercube.gateway.query.Workers;
+import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -82,7 +83,7 @@ public class StatementFuzzTest {
                 .set(Setting.STORE.key(), folder[0] + "/store")
                 .set(Setting.QUERIES.key(), "0")
                 .set(Setting.QUEUE_WAIT.key(), "0s");
-        FunctionGuard.install();
+        new FunctionGuard(what -> new CodedException(ErrorCode.FORBIDDEN, what)).install();
         session = SparkSession.builder().config(DriverSettings.addTo(conf)).create();
         var users = new Users(Desk.folder(conf, "users"), "unused");
         users.add(ANN);

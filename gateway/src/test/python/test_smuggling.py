@@ -1,0 +1,134 @@
+"""Code and paths hidden inside requests that are otherwise allowed."""
+
+import base64
+import json
+import pathlib
+import pickle
+
+import pyarrow
+import pyarrow.parquet
+import pytest
+from pyspark.sql import functions as F
+from pyspark.sql.types import IntegerType, StructType, UserDefinedType
+
+JAVA_TYPE = {"type": "udt", "class": "org.apache.spark.sql.test.ExamplePointUDT", "pyClass": "x", "sqlType": "integer"}
+JAVA_IN_A_UNIT = 'DAY".concat(System.getProperty("user.name")) + "'
+
+
+class Trap:
+    def __reduce__(self):
+        return pytest.fail, ("the client ran a pickle",)
+
+
+class Wrapped(UserDefinedType):
+    sqlType = classmethod(lambda cls: IntegerType())
+    module = classmethod(lambda cls: "test_smuggling")
+
+
+PYTHON_TYPE = {
+    "type": "udt",
+    "pyClass": "os.Missing",
+    "serializedClass": base64.b64encode(pickle.dumps(Trap())).decode(),
+    "sqlType": "integer",
+}
+
+
+def schema(type, **metadata):
+    return json.dumps({"type": "struct", "fields": [{"name": "a", "type": type, "nullable": True, "metadata": metadata}]})
+
+
+def compute(spark, column):
+    return spark.range(1).select(column).collect()
+
+
+def parse(schema, **options):
+    return F.from_json(F.lit("{}"), schema, options or None)
+
+
+WITH_A_DEFAULT = schema("string", EXISTS_DEFAULT="from_xml('<a/>', 'a INT', map('rowValidationXSDPath', '/etc/passwd'))")
+WRAPPED = StructType().add("a", Wrapped())
+MOMENT = "timestamp_seconds(id)"
+
+ACTS = {
+    "Java in the unit of an addition": lambda spark, home: compute(
+        spark, F.timestamp_add(JAVA_IN_A_UNIT, "id", F.expr(MOMENT))
+    ),
+    "Java in the unit of a difference": lambda spark, home: compute(
+        spark, F.timestamp_diff(JAVA_IN_A_UNIT, F.expr(MOMENT), F.expr(MOMENT))
+    ),
+    "a class as a JSON option": lambda spark, home: compute(spark, parse("a INT", Compression="java.lang.Thread")),
+    "a class as a CSV option": lambda spark, home: spark.sql(
+        "SELECT schema_of_csv('1', map('codec', 'java.lang.Thread'))"
+    ).collect(),
+    "a pickle in from_json": lambda spark, home: parse_and_write(spark, home, PYTHON_TYPE),
+    "a pickle in local rows": lambda spark, home: spark.createDataFrame([], WRAPPED).collect(),
+    "a pickle in a reader's schema": lambda spark, home: spark.read.schema(schema(PYTHON_TYPE)).json(home).schema,
+    "a pickle in a cast": lambda spark, home: compute(spark, F.lit(None).cast(Wrapped())),
+    "a default in from_json": lambda spark, home: compute(spark, parse(WITH_A_DEFAULT).isNull()),
+    "a default in a subquery": lambda spark, home: spark.sql(
+        "SELECT 1 WHERE EXISTS (SELECT 1 FROM range(1) WHERE from_json('{}', :s) IS NULL)", {"s": WITH_A_DEFAULT}
+    ).collect(),
+    "a default in a reader's schema": lambda spark, home: spark.read.schema(WITH_A_DEFAULT).json(home).count(),
+    "a default in an alias": lambda spark, home: compute(spark, F.lit(1).alias("a", metadata={"EXISTS_DEFAULT": "1"})),
+}
+
+
+def parse_and_write(spark, home, type):
+    spark.range(1).select(parse(schema(type))).write.parquet(home + "/typed")
+
+
+@pytest.fixture(scope="module")
+def home(ann):
+    ann.sql("CALL save('smuggled/empty.json', '')")
+    return ann.sql("CALL whoami()").first().results + "/smuggled"
+
+
+def file_with_footer(home, name, type):
+    """As if the analyst had found a way to write these very bytes."""
+    table = pyarrow.table({"a": pyarrow.array([1], pyarrow.int32())})
+    footer = {"org.apache.spark.sql.parquet.row.metadata": schema(type)}
+    pyarrow.parquet.write_table(table.replace_schema_metadata(footer), f"{home.removeprefix('file:')}/{name}")
+    return f"{home}/{name}"
+
+
+@pytest.mark.parametrize("act", ACTS)
+def test_an_act_is_refused_and_audited(gateway, ann, home, act):
+    before = len(gateway.audit())
+    with pytest.raises(Exception, match=r"\[FORBIDDEN]"):
+        ACTS[act](ann, home)
+    assert ("ann", "refused") in [(line["user"], line["status"]) for line in gateway.audit()[before:]]
+
+
+def test_a_class_named_in_a_schema_is_not_loaded(ann, home):
+    with pytest.raises(Exception, match="PARSE_SYNTAX_ERROR"):
+        parse_and_write(ann, home, JAVA_TYPE)
+    assert ann.read.parquet(file_with_footer(home, "java.parquet", JAVA_TYPE)).dtypes == [("a", "int")]
+
+
+def test_a_pickle_in_a_footer_does_not_reach_an_operator(admin, home):
+    with pytest.raises(Exception, match=r"\[FORBIDDEN]"):
+        admin.read.parquet(file_with_footer(home, "python.parquet", PYTHON_TYPE)).schema
+
+
+def test_a_forged_log_of_a_stream_lists_no_file_elsewhere(gateway, ann, home):
+    secret = pathlib.Path(gateway.folder, "store/results/bob/day=1/rings.csv")
+    secret.parent.mkdir(parents=True)
+    secret.write_text("for bob alone\n")
+    entry = {"path": f"file://{secret}", "size": 14, "isDir": False, "action": "add"}
+    entry |= {"modificationTime": 0, "blockReplication": 1, "blockSize": 14}
+    ann.sql("CALL save('smuggled/stream/_spark_metadata/0', :log)", {"log": "v1\n" + json.dumps(entry)})
+    assert ann.read.schema("line STRING").csv(home + "/stream").collect() == []
+
+
+def test_a_hint_does_not_lift_the_limit_on_rows(gateway, add_user):
+    hinting = gateway.connect(add_user("hinting", ", estimated_rows => 10"))
+    with pytest.raises(Exception, match="the limit of hinting is 10"):
+        hinting.sql("SELECT /*+ MERGE(a, b) */ count(*) FROM edges a JOIN edges b ON a.dst = b.src").collect()
+    with pytest.raises(Exception, match="the limit of hinting is 10"):
+        hinting.table("edges").join(F.broadcast(hinting.table("edges")), "src").count()
+
+
+def test_the_same_functions_work_when_used_plainly(ann):
+    later = F.timestamp_add("day", F.lit(2), F.expr(MOMENT))
+    assert compute(ann, F.timestamp_diff("HOUR", F.expr(MOMENT), later))[0][0] == 48
+    assert compute(ann, parse("a INT", mode="FAILFAST"))[0][0].a is None
