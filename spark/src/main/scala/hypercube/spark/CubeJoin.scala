@@ -1,5 +1,6 @@
 package hypercube.spark
 
+import hypercube.spark.family.Family
 import hypercube.spark.recognise.Block
 import hypercube.spark.round.Round
 import org.apache.spark.rdd.RDD
@@ -25,10 +26,11 @@ final case class CubeJoin(output: Seq[Attribute], block: Block, counted: Boolean
 
 final case class CubeJoinExec(output: Seq[Attribute], @transient block: Block, counted: Boolean) extends LeafExecNode {
   @transient private lazy val joined = {
-    val round = new Round(session, block, Settings.tuning(conf))
-    val watch = Watches.current(session).getOrElse(Watches.begin(session))
-    watch.follow(round.progress)
-    round.run(counted, () => watch.announce())
+    val tuning = Settings.tuning(conf).copy(expectedRounds = Family.rounds(session))
+    val audience = Watches.current(session).getOrElse(Watches.begin(session)).audience
+    Family
+      .output(session, block, counted, tuning, audience)
+      .getOrElse(new Round(session, block, tuning).run(counted, audience))
   }
 
   override protected def doExecute(): RDD[InternalRow] = joined

@@ -6,6 +6,7 @@ import java.util.function.Consumer
 import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{Estimate, Report}
+import hypercube.spark.family.Family
 import org.apache.spark.sql.{Dataset, SparkSession}
 
 /** What a program beside the driver can ask of the engine. */
@@ -14,6 +15,19 @@ object Hypercube {
   /** Surveys and plans the query's blocks. No row moves. */
   def explain(query: Dataset[_]): Estimate = Watches.aside(query.sparkSession) {
     ExplainCube.estimate(query.queryExecution.sparkSession, query.queryExecution.optimizedPlan)
+  }
+
+  /**
+   * Says that the query's session will run it soon. With `spark.hypercube.share`, expected queries that differ only in
+   * their constants then share one round, where that pays.
+   */
+  def expect(query: Dataset[_]): Unit = {
+    val session = query.queryExecution.sparkSession
+    if (Settings.tuning(session.sessionState.conf).share) {
+      query.queryExecution.optimizedPlan.collectWithSubqueries { case cube: CubeJoin =>
+        Family.expect(session, cube.block)
+      }
+    }
   }
 
   /**

@@ -38,7 +38,10 @@ object Settings {
   private val Prune =
     setting("prune", true, "Pass key filters along the join graph where they save more than they cost.")
   private val Share =
-    setting("share", false, "Keep the decoded columns of a table version on the executors, for all queries.")
+    setting(
+      "share",
+      false,
+      "Keep a table version's decoded columns on the executors, and let expected queries that are alike share a round.")
   private val CellMemory = setting(
     "cellMemory",
     0,

@@ -6,18 +6,20 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.{Estimate, Report}
-import hypercube.spark.round.Progress
+import hypercube.spark.round.{Audience, Progress}
 
 /** One query's progress and report. Any thread may read it, also after a failure and after closing. */
 final class Watch private[spark] (onEstimate: Consumer[Estimate], onClose: () => Unit) extends AutoCloseable {
   private var rounds = Vector.empty[Progress]
   private var fallbacks = Vector.empty[String]
   private val exchangeRows = mutable.Map.empty[Int, Long]
+  private var borrowed = Vector.empty[Progress]
+  private var siftedRows = 0L
   private var furthest = 0.0
 
   def report(): Report = {
-    val (followed, otherRows) = synchronized((rounds, exchangeRows.values.sum))
-    new Report(estimate, followed.flatMap(_.report).asJava, otherRows)
+    val (followed, lent, otherRows) = synchronized((rounds, borrowed, exchangeRows.values.sum + siftedRows))
+    new Report(estimate, followed.flatMap(_.report).asJava, otherRows, lent.flatMap(_.report).map(_.rows).sum)
   }
 
   /** "surveying", "packing" or "joining". Rows move only in the last, after the estimate. */
@@ -34,9 +36,23 @@ final class Watch private[spark] (onEstimate: Consumer[Estimate], onClose: () =>
 
   override def close(): Unit = onClose()
 
-  private[spark] def follow(round: Progress): Unit = synchronized(rounds :+= round)
+  private[spark] object audience extends Audience {
+    override def follow(round: Progress): Unit = Watch.this.synchronized(rounds :+= round)
 
-  private[spark] def announce(): Unit = onEstimate.accept(estimate)
+    override def announce(): Unit = onEstimate.accept(estimate)
+
+    override def borrow(round: Progress): Unit = Watch.this.synchronized {
+      rounds :+= round
+      borrowed :+= round
+    }
+
+    override def forget(round: Progress): Unit = Watch.this.synchronized {
+      rounds = rounds.diff(Seq(round))
+      borrowed = borrowed.diff(Seq(round))
+    }
+
+    override def moved(otherRows: Long): Unit = Watch.this.synchronized(siftedRows += otherRows)
+  }
 
   private[spark] def leftToSpark(join: String): Unit = synchronized { fallbacks = (fallbacks :+ join).distinct }
 

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Which query starts next, and how much of the work is done.
@@ -19,6 +21,9 @@ import java.util.OptionalDouble;
  *
  * <p>How long a query takes is learnt as the night goes, from others of its {@link Shape}. A shape that has never run
  * might be the longest of all, so it is tried at once.
+ *
+ * <p>Where queries of one shape share a round, the first runs it and the others would only wait. So every shape's
+ * first goes before all else, and the rest of a shape last, until one of them is done.
  */
 final class Agenda {
     private enum Line {
@@ -26,7 +31,13 @@ final class Agenda {
         EXPRESS
     }
 
+    enum Rounds {
+        SHARED,
+        ONE_EACH
+    }
+
     private final int lanes;
+    private final Rounds rounds;
     private final InstantSource clock;
     private final List<Item> waiting = new ArrayList<>();
     private final Map<String, Item> running = new HashMap<>();
@@ -63,8 +74,9 @@ final class Agenda {
         }
     }
 
-    Agenda(List<Task> tasks, int lanes, InstantSource clock) {
+    Agenda(List<Task> tasks, int lanes, Rounds rounds, InstantSource clock) {
         this.lanes = lanes;
+        this.rounds = rounds;
         this.clock = clock;
         var shapes = new HashMap<Shape, Experience>();
         var turns = new HashMap<String, Map<Line, Integer>>();
@@ -78,9 +90,10 @@ final class Agenda {
 
     synchronized Optional<Task> start() {
         var now = clock.instant();
-        return quickest()
+        var ready = ready();
+        return quickest(ready)
                 .map(item -> begin(item, Line.EXPRESS, now))
-                .or(() -> longest(now).map(item -> begin(item, Line.LONGEST_FIRST, now)));
+                .or(() -> longest(ready, now).map(item -> begin(item, Line.LONGEST_FIRST, now)));
     }
 
     synchronized void finish(Task task) {
@@ -107,26 +120,37 @@ final class Agenda {
         return OptionalDouble.of(needed == 0 ? 1 : spent / (spent + needed));
     }
 
+    private List<Item> ready() {
+        Stream<Predicate<Experience>> stages = rounds == Rounds.SHARED
+                ? Stream.of(shape -> shape.firstStart == null, shape -> shape.finished > 0)
+                : Stream.of();
+        return stages.map(stage ->
+                        waiting.stream().filter(item -> stage.test(item.shape)).toList())
+                .filter(items -> !items.isEmpty())
+                .findFirst()
+                .orElse(waiting);
+    }
+
     /** Empty if the express line is full, or no query is known to be quicker than most. */
-    private Optional<Item> quickest() {
+    private Optional<Item> quickest(List<Item> ready) {
         long express = running.values().stream()
                 .filter(item -> item.line == Line.EXPRESS)
                 .count();
         return express >= lanes / 3
                 ? Optional.empty()
-                : waiting.stream()
+                : ready.stream()
                         .filter(item -> item.shape.finished > 0 && item.shape.mean() < overall.mean())
                         .min(inTurn(Line.EXPRESS).thenComparingDouble(item -> item.shape.mean()));
     }
 
     /** A query that would outlast the others if it waited for its turn does not wait. */
-    private Optional<Item> longest(Instant now) {
+    private Optional<Item> longest(List<Item> ready, Instant now) {
         Comparator<Item> longestFirst = Comparator.comparingDouble(item -> -suspectedSeconds(item.shape, now));
-        return waiting.stream()
+        return ready.stream()
                 .filter(item -> item.shape.finished > 0)
                 .min(longestFirst)
                 .filter(item -> 2 * item.shape.mean() > waitingSeconds(now) / lanes)
-                .or(() -> waiting.stream().min(inTurn(Line.LONGEST_FIRST).thenComparing(longestFirst)));
+                .or(() -> ready.stream().min(inTurn(Line.LONGEST_FIRST).thenComparing(longestFirst)));
     }
 
     private static Comparator<Item> inTurn(Line line) {

@@ -77,6 +77,11 @@ record Entry(
         return runs.stream().mapToLong(Run::shuffledRows).sum();
     }
 
+    @JsonProperty("physical_rows")
+    long physicalRows() {
+        return runs.stream().mapToLong(Run::physicalRows).sum();
+    }
+
     @JsonProperty("other_rows")
     long otherRows() {
         return runs.stream().mapToLong(Run::otherRows).sum();

@@ -73,6 +73,11 @@ final class Logbook {
         entries.put(name, entries.get(name).failed(why));
     }
 
+    synchronized boolean hasEnded(String name) {
+        var status = entries.get(name).status();
+        return status == Entry.Status.COMPLETE || status == Entry.Status.FAILED;
+    }
+
     synchronized Summary soFar() {
         return summary(Entry.Status.RUNNING, null, secondsUntil(System.currentTimeMillis()));
     }

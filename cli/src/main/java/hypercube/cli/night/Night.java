@@ -32,6 +32,10 @@ public final class Night {
     /** A gateway's driver launches a few thousand tasks a second, which keeps about this many machines busy. */
     private static final int MACHINES_PER_GATEWAY = 128;
 
+    /** Gateways share neither executors nor rounds, so another is used only if it has at least this many to run. */
+    private static final int ROUNDS_PER_GATEWAY = 64;
+
+    private static final int CHECKS_AT_ONCE = 8;
     private static final int FEWEST_IN_FLIGHT = 4;
     private static final int MOST_IN_FLIGHT_PER_GATEWAY = 32;
     private static final Duration TICK = Duration.ofMillis(250);
@@ -66,11 +70,11 @@ public final class Night {
             gateways.set("spark.hypercube.share", terms.share());
             logbook.deadline().ifPresent(deadline -> gateways.set(SessionSettings.DEADLINE, deadline.toEpochMilli()));
             var runner = new Runner(out, logbook, terms, progress);
-            var lanes = lanes();
-            var tasks = check(runner, lanes);
+            var tasks = check(runner);
+            var lanes = lanes(tasks, logbook);
             progress.note("Version %d: %,d of %,d queries to run, %d at once."
                     .formatted(version, tasks.size(), batch.size(), lanes.size()));
-            var agenda = new Agenda(tasks, lanes.size(), InstantSource.system());
+            var agenda = new Agenda(tasks, lanes.size(), terms.rounds(), InstantSource.system());
             follow(Background.run(() -> work(agenda, runner, lanes)), agenda, logbook, folder);
 
             var summary = logbook.atTheEnd(runner.halt());
@@ -132,10 +136,18 @@ public final class Night {
     }
 
     /** One for each query in flight, with the session that it uses. */
-    private List<Gateways> lanes() {
+    private List<Gateways> lanes(List<Task> tasks, Logbook logbook) {
+        gateways.remember(gateway -> Background.forEach(tasks, CHECKS_AT_ONCE, task -> {
+            if (!logbook.hasEnded(task.name())) {
+                Runner.expect(task, gateway);
+            }
+        }));
         Gateway.Capacity cluster = gateways.withFailover(Gateway::capacity);
-        var sessions =
-                gateways.spreadOver(terms.gateways().orElse(1 + (cluster.machines() - 1) / MACHINES_PER_GATEWAY));
+        long rounds = terms.rounds() == Agenda.Rounds.SHARED
+                ? tasks.stream().map(task -> Shape.of(task.sql())).distinct().count()
+                : tasks.size();
+        long useful = Math.min(1 + (cluster.machines() - 1) / MACHINES_PER_GATEWAY, 1 + rounds / ROUNDS_PER_GATEWAY);
+        var sessions = gateways.spreadOver(terms.gateways().orElse((int) useful));
         int inFlight = terms.inFlight()
                 .orElse(Math.min(
                         Math.max(cluster.cores(), FEWEST_IN_FLIGHT), MOST_IN_FLIGHT_PER_GATEWAY * sessions.size()));
@@ -144,12 +156,12 @@ public final class Night {
                 .toList();
     }
 
-    private List<Task> check(Runner runner, List<Gateways> lanes) {
+    private List<Task> check(Runner runner) {
         var names = new TreeSet<String>();
         batch.forEach(query -> names.add(query.name()));
         var tasks = new ConcurrentLinkedQueue<Task>();
         var checked = new AtomicInteger();
-        Background.forEach(batch, lanes.size(), query -> {
+        Background.forEach(batch, CHECKS_AT_ONCE, query -> {
             int number = checked.getAndIncrement();
             var inside = Optional.ofNullable(names.ceiling(query.name() + "/"))
                     .filter(name -> name.startsWith(query.name() + "/"));
@@ -161,7 +173,7 @@ public final class Night {
                                 "Its result's folder would also hold that of %s.sql. Rename one of them."
                                         .formatted(inside.get())));
             } else {
-                runner.check(query, lanes.get(number % lanes.size())).ifPresent(tasks::add);
+                runner.check(query, gateways).ifPresent(tasks::add);
             }
             progress.show(number / (double) batch.size(), "checking %,d queries".formatted(batch.size()));
         });

@@ -21,11 +21,12 @@ record Run(
         double engineSeconds,
         long estimatedRows,
         long shuffledRows,
+        long physicalRows,
         long otherRows,
         Failure error) {
 
     static Run begun(String id, String gateway) {
-        return new Run(id, gateway, System.currentTimeMillis(), 0, 0, 0, 0, 0, null);
+        return new Run(id, gateway, System.currentTimeMillis(), 0, 0, 0, 0, 0, 0, null);
     }
 
     /** @param error null if the run succeeded */
@@ -38,6 +39,7 @@ record Run(
                 report.path("seconds").path(0).asDouble(),
                 report.path("estimated_rows").asLong(),
                 report.path("shuffled_rows").asLong(),
+                report.path("physical_rows").asLong(),
                 report.path("other_rows").asLong(),
                 error);
     }

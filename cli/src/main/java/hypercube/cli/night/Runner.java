@@ -45,9 +45,14 @@ final class Runner {
             if (adopt(task, gateways)) {
                 return null;
             }
-            gateways.current().call("check", Map.of("sql", task.sql()));
+            expect(task, gateways.current());
             return task;
         });
+    }
+
+    /** A gateway that knows what is coming lets queries that are alike share a round. */
+    static void expect(Task task, Gateway gateway) {
+        gateway.call("check", Map.of("sql", task.sql(), "expect", true));
     }
 
     void run(Task task, Gateways gateways) {

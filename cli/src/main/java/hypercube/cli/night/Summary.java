@@ -64,6 +64,11 @@ public record Summary(
         return queries.stream().mapToLong(Entry::shuffledRows).sum();
     }
 
+    @JsonProperty("physical_rows")
+    long physicalRows() {
+        return queries.stream().mapToLong(Entry::physicalRows).sum();
+    }
+
     @JsonProperty("other_rows")
     long otherRows() {
         return queries.stream().mapToLong(Entry::otherRows).sum();
@@ -75,8 +80,8 @@ public record Summary(
         return complete() == 0
                 ? text
                 : text
-                        + " Half were done after %.1f s, and 95%% after %.1f s. Shuffled %,d rows (estimate %,d)."
-                                .formatted(median(), percentile95(), shuffledRows(), estimatedRows());
+                        + " Half were done after %.1f s, and 95%% after %.1f s. Shuffled %,d rows, for which the queries were charged %,d (estimate %,d)."
+                                .formatted(median(), percentile95(), physicalRows(), shuffledRows(), estimatedRows());
     }
 
     private long count(Entry.Status status) {

@@ -22,6 +22,10 @@ public record Terms(
 
     public static final int PATIENCE_SECONDS = 120;
 
+    Agenda.Rounds rounds() {
+        return share && !pairwise ? Agenda.Rounds.SHARED : Agenda.Rounds.ONE_EACH;
+    }
+
     public static Terms usualFor(long version) {
         var patience = Duration.ofSeconds(PATIENCE_SECONDS);
         return new Terms(

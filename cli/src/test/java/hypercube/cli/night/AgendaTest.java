@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class AgendaTest {
     private Instant now = Instant.EPOCH;
+    private Agenda.Rounds rounds = Agenda.Rounds.ONE_EACH;
 
     @Test
     void anAnalystWithManyQueriesWaitsForTheOthersTurns() {
@@ -56,6 +57,16 @@ class AgendaTest {
     }
 
     @Test
+    void whereRoundsAreSharedNoLaneWaitsForOneWhileThereIsOtherWork() {
+        rounds = Agenda.Rounds.SHARED;
+        var agenda = agendaOf(2, "x/slow 1", "x/slow 2", "x/quick 1", "x/quick 2");
+        assertEquals("slow 1", agenda.start().orElseThrow().sql());
+        assertEquals("quick 1", runFor(1, agenda));
+        assertEquals("quick 2", runFor(1, agenda));
+        assertEquals("slow 2", runFor(1, agenda));
+    }
+
+    @Test
     void progressWeighsQueriesByTheirTime() {
         var agenda = agendaOf(1, "x/slow 1", "x/quick 1", "x/slow 2");
         assertTrue(agenda.fractionDone().isEmpty());
@@ -77,7 +88,7 @@ class AgendaTest {
     /** Each is "analyst/text". */
     private Agenda agendaOf(int lanes, String... queries) {
         var tasks = Arrays.stream(queries).map(name -> new Task(name, name.split("/")[0], name.split("/")[1]));
-        return new Agenda(tasks.toList(), lanes, () -> now);
+        return new Agenda(tasks.toList(), lanes, rounds, () -> now);
     }
 
     private String runFor(int seconds, Agenda agenda) {

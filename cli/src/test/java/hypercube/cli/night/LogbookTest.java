@@ -51,7 +51,7 @@ class LogbookTest {
     }
 
     private Run run(String id) {
-        return new Run(id, "gateway", start.toEpochMilli(), 0, 0, 0, 0, 0, null);
+        return new Run(id, "gateway", start.toEpochMilli(), 0, 0, 0, 0, 0, 0, null);
     }
 
     private long after(int seconds) {

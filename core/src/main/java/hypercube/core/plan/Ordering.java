@@ -100,6 +100,10 @@ final class Ordering {
         return unshared.cost;
     }
 
+    double tuples() {
+        return unshared.tuples;
+    }
+
     /** The rows that joining pair by pair would shuffle: the inputs and the intermediates. */
     double pairwiseRows() {
         return unshared.shuffled;

@@ -10,6 +10,7 @@ import java.util.Map;
  *
  * @param shares by the names of the grid's dimensions
  * @param workNanos a rough forecast of the cells' work, for deciding how finely to slice it
+ * @param tuples a rough forecast of the output, were columns independent
  * @param cellBytes the memory that the busiest cell takes, unpacked and indexed
  * @param piecewise whether a cell is too large for memory, and so is joined one refined part at a time
  * @param notes what was done and what it saved, in an analyst's words
@@ -20,6 +21,7 @@ public record Plan(
         JoinOrder order,
         Map<String, Integer> shares,
         double workNanos,
+        double tuples,
         long cellBytes,
         boolean piecewise,
         List<String> notes) {}

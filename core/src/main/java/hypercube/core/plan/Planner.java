@@ -83,6 +83,7 @@ public final class Planner {
                 order,
                 namedShares(best),
                 workNanos(shares),
+                ordering.tuples(),
                 (long) cellBytes(shares),
                 !fits(shares),
                 new Notes(best, ordering).all(order));

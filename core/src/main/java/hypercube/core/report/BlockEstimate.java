@@ -3,6 +3,7 @@ package hypercube.core.report;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The plan for one block of inner joins.
@@ -27,6 +28,13 @@ public record BlockEstimate(
         Map<String, Object> fields() {
             return Map.of("name", name, "variables", variables, "rows", rows, "copies", copies);
         }
+    }
+
+    /** With more notes, before the others. */
+    public BlockEstimate noting(List<String> first) {
+        var all = Stream.concat(first.stream(), notes.stream()).toList();
+        return new BlockEstimate(
+                workers, cells, shares, atoms, rows, workerRowsMax, textbookRows, surveyBytes, surveyPasses, all);
     }
 
     Map<String, Object> fields() {

@@ -7,8 +7,9 @@ import java.util.Map;
  * What a query shuffled, beside its estimate.
  *
  * @param otherRows rows that Spark moved outside the cube; a broadcast row counts once for each executor
+ * @param borrowedRows those of the blocks' rows that another query shuffled, in a round that served both
  */
-public record Report(Estimate estimate, List<BlockReport> blocks, long otherRows) {
+public record Report(Estimate estimate, List<BlockReport> blocks, long otherRows, long borrowedRows) {
     public long shuffledRows() {
         return blocks.stream().mapToLong(BlockReport::rows).sum();
     }
@@ -17,6 +18,7 @@ public record Report(Estimate estimate, List<BlockReport> blocks, long otherRows
     public Map<String, Object> fields() {
         var fields = estimate.fields();
         fields.put("shuffled_rows", shuffledRows());
+        fields.put("physical_rows", shuffledRows() - borrowedRows);
         fields.put(
                 "shuffled_bytes", blocks.stream().mapToLong(BlockReport::bytes).sum());
         fields.put(

@@ -34,7 +34,7 @@ public final class Query {
     public record Status(State state, String phase, double progress, Optional<Estimate> estimate) {}
 
     private static final Duration ANNOUNCEMENT = Duration.ofSeconds(5);
-    private static final Report NO_JOIN = new Report(new Estimate(List.of(), List.of(), List.of()), List.of(), 0);
+    private static final Report NO_JOIN = new Report(new Estimate(List.of(), List.of(), List.of()), List.of(), 0, 0);
 
     private final Request request;
     private final String session;

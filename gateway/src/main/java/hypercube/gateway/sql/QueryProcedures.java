@@ -33,9 +33,9 @@ final class QueryProcedures {
     static final List<Procedure> ALL = List.of(
             new Procedure(
                     "check",
-                    "Finds a query's mistakes without running it.",
+                    "Finds a query's mistakes without running it. With expect, the session is to run it soon, as in a night.",
                     ANALYST,
-                    List.of(SQL),
+                    List.of(SQL, optional("expect", BooleanType)),
                     QueryProcedures::check),
             new Procedure(
                     "explain",
@@ -83,9 +83,11 @@ final class QueryProcedures {
     }
 
     private static Answer check(Call call) throws Exception {
-        return Answer.row(
-                "columns STRING",
-                QueryText.analyse(call.session(), call.text("sql")).schema().toDDL());
+        Dataset<Row> query = QueryText.analyse(call.session(), call.text("sql"));
+        if (call.flag("expect")) {
+            Hypercube.expect(query);
+        }
+        return Answer.row("columns STRING", query.schema().toDDL());
     }
 
     private static Answer explain(Call call, Run run, Dataset<Row> query) throws Exception {

@@ -20,7 +20,10 @@ final case class Tuples(fields: Seq[Field], conditions: Seq[Expression], output:
  * A block of inner joins, ready for one round.
  *
  * @param round 1, or one more than the longest chain of blocks that feeds this one
+ * @param joins what it was read from, with `output`
  */
-final class Block(val query: Query, val sources: Seq[Source], val tuples: Tuples, val round: Int) {
+final class Block(val query: Query, val sources: Seq[Source], val tuples: Tuples, val round: Int)(
+    private[recognise] val joins: Joins,
+    private[recognise] val output: Seq[Attribute]) {
   override def toString: String = query.atoms.stream.map(_.name).toList.toString
 }

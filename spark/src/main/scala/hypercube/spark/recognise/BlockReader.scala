@@ -29,11 +29,11 @@ final class BlockReader private (joins: Joins, output: Seq[Attribute]) {
   private val confirmations = variables.filterNot(_.isExact).flatMap(_.equations).map(_.condition)
   private val conditions = spanning.filter((others ++ confirmations).contains)
   private val inequalities = others.map(condition => condition -> Inequality.of(condition).filter(spansAtoms)).toMap
+  private val implied = others.flatMap(inequalities) ++ joins.alternatives.flatMap(Inequality.ofAny).filter(spansAtoms)
   private val names = atomNames
 
   private def read(): Block = {
-    val bounds = others
-      .flatMap(inequalities)
+    val bounds = implied
       .map { inequality =>
         val (low, high) = inequality.columns.get
         inequality.bound(measure(low), measure(high))
@@ -58,13 +58,13 @@ final class BlockReader private (joins: Joins, output: Seq[Attribute]) {
       sources.map(_.result(atoms.size)),
       Tuples(fields, conditions.map(bind), output.map(bind)),
       1 + joins.inputs.map(Joins.rounds).max
-    )
+    )(joins, output)
   }
 
   /** Each atom's own filters, and last that its keys and measures are not null. */
   private def filter(): Unit = {
     val present = equations.filter(_.rejectsNulls).flatMap(_.operands.map(_.value)) ++
-      others.flatMap(inequalities).flatMap(_.excess.terms.keys)
+      implied.flatMap(_.excess.terms.keys)
     val conditions = (local ++ present.map(IsNotNull)).groupBy(atomsOf(_).headOption.getOrElse(0))
     for (atom <- atoms) {
       source(atom).filter(atom, inputs(atom).filters ++ conditions.getOrElse(atom, Nil).map(inputs(atom).overBase))
@@ -75,12 +75,12 @@ final class BlockReader private (joins: Joins, output: Seq[Attribute]) {
   private def derive(bounds: Seq[Bound]): Unit = {
     val certain = bounds.filterNot(bound => bound.low.mayBeWild || bound.high.mayBeWild).asJava
     val stated = Bounds.measures(certain).asScala.map(m => m -> source(m.atom).limits(m.atom, m.column)).toMap
-    val implied = Bounds.closure(certain).asScala.toSeq.flatMap { bound =>
+    val carried = Bounds.closure(certain).asScala.toSeq.flatMap { bound =>
       val (least, most) = (stated(bound.low).low, stated(bound.high).high)
       Option.when(most < Long.MaxValue)(bound.low -> Limits.atMost(bound.ceiling(most.toDouble))) ++
         Option.when(least > Long.MinValue)(bound.high -> Limits.atLeast(bound.floor(least.toDouble)))
     }
-    for ((measure, limits) <- implied.groupMapReduce(_._1)(_._2)(_.and(_))
+    for ((measure, limits) <- carried.groupMapReduce(_._1)(_._2)(_.and(_))
       if stated(measure).and(limits) != stated(measure)) {
       source(measure.atom).derive(measure.atom, measure.column, limits)
     }
@@ -122,7 +122,7 @@ final class BlockReader private (joins: Joins, output: Seq[Attribute]) {
   private def measure(field: Attribute): Measure = {
     val atom = atomOf(field.exprId)
     val value = inputs(atom).overBase(field)
-    val divisor = inequalities.values.flatten.flatMap(_.divisor).exists { other =>
+    val divisor = implied.flatMap(_.divisor).exists { other =>
       atomOf(other.exprId) == atom && inputs(atom).overBase(other).semanticEquals(value)
     }
     new Measure(

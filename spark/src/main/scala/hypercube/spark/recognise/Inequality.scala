@@ -29,6 +29,24 @@ private final case class Inequality(excess: Linear, divisor: Option[Attribute], 
     itself.through(new Bound(low, high, -y.coefficient / x.coefficient, room / x.coefficient, y.error / -y.coefficient))
   }
 
+  /**
+   * What holds wherever this or the other does, if both bound the same column by the same other. Which of two factors
+   * is the looser depends on the sign of what they multiply, so then that must be positive.
+   */
+  private def or(other: Inequality): Option[Inequality] = for {
+    (low, high) <- columns if other.columns == columns && (divisor ++ other.divisor).toSet.size <= 1
+  } yield {
+    val free = divisor.orElse(other.divisor).getOrElse(high)
+    val fixed = if (free == high) low else high
+    val both = Seq(excess, other.excess).map(any => any * (1 / any.terms(fixed).coefficient.abs)).map(_.rounded)
+    def term(column: Attribute) = Term(both.map(_.terms(column).coefficient).min, both.map(_.terms(column).error).max)
+    val isSameFactor = both.map(_.terms(free).coefficient).distinct.size == 1
+    Inequality(
+      Linear(Map(low -> term(low), high -> term(high)), both.map(_.constant).min, both.map(_.error).max).rounded,
+      if (isSameFactor) divisor.orElse(other.divisor) else Some(free)
+    )
+  }
+
   /** The column and the range of its words, if this bounds one exact column by a constant. */
   def limits: Option[(Attribute, Limits)] = PartialFunction.condOpt(excess.terms.toSeq) {
     case Seq((column, term)) if isSharp && divisor.isEmpty && Words.areExact(column.dataType) =>
@@ -49,6 +67,10 @@ private object Inequality {
     case EqualTo(left, right) => atMost(left, right) ++ atMost(right, left)
     case _ => Nil
   }
+
+  /** What follows from each of the conditions. */
+  def ofAny(conditions: Seq[Expression]): Seq[Inequality] =
+    conditions.map(of).reduce((some, others) => some.flatMap(one => others.flatMap(one.or).headOption))
 
   private def less(left: Expression, right: Expression): Seq[Inequality] = {
     val isPlain = Seq(left, right).forall(side => side.isInstanceOf[Attribute] && Words.areExact(side.dataType))

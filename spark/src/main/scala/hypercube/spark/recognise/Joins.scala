@@ -12,12 +12,15 @@ import org.apache.spark.sql.catalyst.trees.TreePattern
  * @param conditions over the inputs' columns
  * @param afterwards conditions that a cell cannot evaluate, as they were written
  * @param aliases the columns that are computed between the joins, in terms of the inputs'
+ * @param alternatives groups of conditions, of which a tuple that is wanted meets at least one. They are never tested,
+ *   and serve only for the bounds that a whole group implies
  */
 final case class Joins(
     inputs: Seq[LogicalPlan],
     conditions: Seq[Expression],
     afterwards: Seq[Expression],
-    aliases: Map[ExprId, Expression]) {
+    aliases: Map[ExprId, Expression],
+    alternatives: Seq[Seq[Expression]] = Nil) {
 
   def expand(expression: Expression): Expression = Joins.substitute(expression, aliases)
 

@@ -36,10 +36,13 @@ private final case class Linear(terms: Map[Attribute, Term], constant: Double, e
     error + relative * (constant.abs + error) + absolute
   )
 
+  /** Allows for the rounding of a few operations on the form itself. */
+  def rounded: Linear = blurred(Linear.Rounding, 1e-300)
+
   private def roundedTo(dataType: DataType): Linear = dataType match {
     case FloatType => blurred(2e-7, 1e-37)
     case decimal: DecimalType => blurred(Linear.Rounding, math.pow(10, -decimal.scale.toDouble))
-    case _ => blurred(Linear.Rounding, 1e-300)
+    case _ => rounded
   }
 
   /** Small enough that no value short of a wild one makes even a float overflow. */

@@ -2,6 +2,8 @@ package hypercube.spark.round
 
 import java.util.LinkedHashMap
 
+import scala.jdk.CollectionConverters._
+
 import hypercube.core.report.{BlockEstimate, BlockReport}
 import hypercube.core.round.Placement
 
@@ -12,8 +14,11 @@ final class Progress(round: Int) {
   private var sinceNanos = System.nanoTime
   private var planned: Option[BlockEstimate] = None
   private var placement: Option[Placement] = None
+  private var remarks = Seq.empty[String]
 
-  def estimate: Option[BlockEstimate] = synchronized(planned)
+  def estimate: Option[BlockEstimate] = synchronized(planned.map(_.noting(remarks.asJava)))
+
+  def remark(note: String): Unit = synchronized(remarks :+= note)
 
   def phase: String = synchronized {
     def reached(step: String) = current == step || phaseMillis.containsKey(step)

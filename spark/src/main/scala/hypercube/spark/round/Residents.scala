@@ -8,7 +8,7 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.tile.Rows
 import hypercube.spark.columns.Words
-import hypercube.spark.recognise.Source
+import hypercube.spark.recognise.{Outline, Source}
 import hypercube.spark.site.{Order, Site}
 import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
@@ -94,7 +94,7 @@ private final class Residents(desk: Desk) {
   def of(session: SparkSession, source: Source): Option[Resident] = source.plan match {
     case table: DataSourceV2Relation
         if source.scanned.forall(column => table.table.columns.exists(_.name == column.name)) =>
-      Option(table.table.properties.get(Residents.SnapshotProperty)).map { snapshot =>
+      Outline.snapshot(table).map { snapshot =>
         synchronized {
           val needed = source.scanned.map(_.name)
           val widest = recent.filter(_.snapshot == snapshot).maxByOption(_.columns.size)
@@ -123,7 +123,6 @@ private final class Residents(desk: Desk) {
 }
 
 private object Residents {
-  private val SnapshotProperty = "hypercube.snapshot"
   private val NarrowColumns = 8
   private val MaxTables = 32
 }

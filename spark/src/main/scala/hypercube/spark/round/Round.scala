@@ -32,19 +32,36 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
 
   /** Does all that comes before the shuffle, and keeps nothing. */
   def rehearse(): BlockEstimate = {
-    try prepare(new Inputs(session, desk, id, block, tuning.share), MapPass(_, tuning.blockRows, rehearsal = true))
+    try
+      prepare(
+        new Inputs(session, desk, id, block, tuning.share),
+        MapPass(_, tuning.blockRows, rehearsal = true),
+        (_, _) => ())
     finally desk.tellAll(Order.Drop(id))
     progress.estimate.get
   }
 
-  /** @param announce is called when the estimate is known, and may throw to refuse the query */
-  def run(counted: Boolean, announce: () => Unit): RDD[InternalRow] = {
+  /** Surveys and plans, and forecasts the work of the whole round. */
+  def workNanos(): Double = {
+    val inputs = new Inputs(session, desk, id, block, tuning.share)
+    try {
+      val surveyed = survey(inputs)
+      workNanos(surveyed, Option.unless(surveyed.isEmpty)(planned(surveyed, capacity)))
+    } finally {
+      inputs.release()
+      desk.tellAll(Order.Drop(id))
+    }
+  }
+
+  /** @param vet is shown the plan and the forecast of all the work, and may throw to call the round off */
+  def run(counted: Boolean, audience: Audience, vet: (Plan, Double) => Unit = (_, _) => ()): RDD[InternalRow] = {
+    audience.follow(progress)
     val ticket = desk.traffic.enter()
     val ended: Runnable = () => if (ticket.leave()) progress.enter("done")
     try {
       val inputs = new Inputs(session, desk, id, block, tuning.share)
-      val ready = prepare(inputs, MapPass(_, tuning.blockRows, rehearsal = false))
-      announce()
+      val ready = prepare(inputs, MapPass(_, tuning.blockRows, rehearsal = false), vet)
+      audience.announce()
       progress.enter("join")
       ready.fold[RDD[InternalRow]] {
         ended.run()
@@ -74,19 +91,34 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
     ticket.admit(() => cellBytes * math.min(cells, placement.openSeats), memories.sum)
   }
 
-  /** None if some atom has no rows. */
-  private def prepare(inputs: Inputs, mapping: Routing => MapPass): Option[Ready] = try {
+  private def survey(inputs: Inputs): Survey = {
     val survey = new Survey(block.query, inputs, capacity.nominalWorkers)
     val room = capacity
     if (tuning.prune && tuning.means.eager) survey.pruneEagerly()
     else if (tuning.prune) survey.prune(new Planner(survey.query, _, tuning.means, room).bytes)
+    survey
+  }
+
+  private def planned(survey: Survey, room: Capacity): Plan =
+    new Planner(survey.query, survey.profiles, tuning.means, room).plan
+
+  /** What the cells do, and what the passes before them cost on every machine. */
+  private def workNanos(survey: Survey, plan: Option[Plan]): Double =
+    plan.fold(0.0)(_.workNanos) + Round.ScanNanos * statedRows(survey).sum +
+      Round.TaskNanos * (survey.passes + 1) * desk.scheduler.executors.size
+
+  /** None if some atom has no rows. */
+  private def prepare(inputs: Inputs, mapping: Routing => MapPass, vet: (Plan, Double) => Unit): Option[Ready] = try {
+    val survey = this.survey(inputs)
+    val room = capacity
     val estimates = new Estimates(survey, statedRows(survey), room)
     if (survey.isEmpty) {
       progress.estimated(estimates.empty, None)
       None
     } else {
       progress.enter("plan")
-      val plan = new Planner(survey.query, survey.profiles, tuning.means, room).plan
+      val plan = planned(survey, room)
+      vet(plan, workNanos(survey, Some(plan)))
       progress.enter("map")
       val pass = mapping(plan.grid.routing)
       val mapped = inputs.run(pass).get
@@ -129,7 +161,8 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
     // For given workers, the plan does not depend on what else happens to be running.
     val queries =
       if (tuning.workers.isDefined) 1
-      else if (tuning.share) Round.NightQueries
+      else if (tuning.share)
+        tuning.expectedRounds.fold(Round.NightQueries)(_ / Integer.getInteger("per", 4)).max(1).min(Round.NightQueries)
       else math.min(desk.traffic.size, Round.NightQueries).max(1)
     val memory = Site.cellBytes(desk.sites.values.minOption.getOrElse(1L << 30)) / Seq(cores, queries, 2).min
     new Capacity(tuning.workers.toJavaPrimitive, machines, cores, tuning.cellBytes.getOrElse(memory), queries)
@@ -164,6 +197,7 @@ private object Round {
 
   /** A night's queries come in a crowd, also the first. Reckoning with a larger one only makes the last run long. */
   private val NightQueries = 8
+  private val ScanNanos = 5.0
   private val TaskNanos = 15e6
   private val SlicesPerSeat = 6
 

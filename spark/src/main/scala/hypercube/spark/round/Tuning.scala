@@ -10,4 +10,5 @@ final case class Tuning(
     share: Boolean,
     cellBytes: Option[Long],
     blockRows: Int,
-    slices: Option[Int])
+    slices: Option[Int],
+    expectedRounds: Option[Int] = None)

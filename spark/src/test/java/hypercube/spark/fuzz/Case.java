@@ -6,6 +6,7 @@ import java.util.TreeMap;
 /** All that decides an answer: the tables, the settings and the query. */
 record Case(Database database, Map<String, String> settings, Query query) {
     static final String ZONE = "spark.sql.session.timeZone";
+    static final String SHARE = "spark.hypercube.share";
 
     private static final String ANSI = "spark.sql.ansi.enabled";
 
@@ -30,7 +31,7 @@ record Case(Database database, Map<String, String> settings, Query query) {
         for (String means : new String[] {"skew", "prune", "fold", "bands"}) {
             if (dice.chance(0.15)) settings.put("spark.hypercube." + means, "false");
         }
-        if (dice.chance(0.4)) settings.put("spark.hypercube.share", "true");
+        if (dice.chance(0.4) || Storage.NIGHT) settings.put(SHARE, "true");
         if (dice.chance(0.15)) settings.put(ZONE, dice.pick("Europe/London", "Pacific/Kiritimati"));
         if (dice.chance(0.15)) settings.put(ANSI, "false");
         if (dice.chance(0.5)) settings.put("spark.sql.adaptive.enabled", "false");

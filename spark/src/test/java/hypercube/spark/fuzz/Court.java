@@ -2,6 +2,7 @@ package hypercube.spark.fuzz;
 
 import hypercube.spark.Answer;
 import hypercube.spark.DuckDb;
+import hypercube.spark.Hypercube;
 import hypercube.spark.LocalSpark;
 import hypercube.spark.Outcome;
 import hypercube.spark.fuzz.Verdict.Failed;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,12 +61,32 @@ final class Court implements AutoCloseable {
         load(trial.database());
         trial.settings().forEach(spark.conf()::set);
         try {
+            if (trial.settings().containsKey(Case.SHARE)) expectAmongRelatives(trial);
             return judge(trial.query(), Outcome.of(spark, trial.query().sql()));
         } catch (Exception | AssertionError | StackOverflowError error) {
             return mayRaise(trial.query(), error) ? new Verdict.Undefined() : failure(error);
         } finally {
             trial.settings().keySet().forEach(spark.conf()::unset);
             spark.conf().set(Case.ZONE, "UTC");
+        }
+    }
+
+    /** So the case's answer may be sifted from a round that it leads, or that one of the others has led. */
+    private void expectAmongRelatives(Case trial) throws SQLException, IOException {
+        var dice = new Dice(trial.query().sql().hashCode());
+        var relatives = new ArrayList<String>();
+        for (int left = dice.between(0, 4); left > 0; left--) {
+            var join = trial.query().join().relative(dice);
+            if (size(trial.database(), join).orElse(Integer.MAX_VALUE) <= MOST_ROWS) {
+                relatives.add(trial.query().withJoin(join).sql());
+            }
+        }
+        try {
+            relatives.forEach(sql -> Hypercube.expect(spark.sql(sql)));
+            Hypercube.expect(spark.sql(trial.query().sql()));
+            if (!relatives.isEmpty() && dice.chance(0.5)) Outcome.of(spark, relatives.get(0));
+        } catch (Exception notOnTrial) {
+            // Other constants may overflow, and the case must be right all the same.
         }
     }
 
@@ -101,6 +123,7 @@ final class Court implements AutoCloseable {
         }
         if (joined) traits.add("not empty");
         var plan = outcome.report().estimate().text().toLowerCase();
+        if (plan.contains("this round serves")) traits.add("sifted");
         var means = MEANS.stream().filter(plan::contains).toList();
         traits.add("means " + means);
         return new Verdict.Agreed(traits);

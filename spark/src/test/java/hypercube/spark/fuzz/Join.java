@@ -3,6 +3,7 @@ package hypercube.spark.fuzz;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -12,6 +13,9 @@ import java.util.stream.Stream;
  * @param tests every other condition
  */
 record Join(List<Atom> atoms, List<String> keys, List<String> tests, Spelling spelling) {
+    /** The last digit of a number or a date. */
+    private static final Pattern CONSTANT = Pattern.compile("[1-9](?![\\w.:-])");
+
     enum Spelling {
         JOIN_ON,
         COMMAS,
@@ -56,6 +60,17 @@ record Join(List<Atom> atoms, List<String> keys, List<String> tests, Spelling sp
         }
         where.addAll(0, waiting);
         return where.isEmpty() ? sql.toString() : sql + "\nWHERE " + String.join("\n  AND ", where);
+    }
+
+    /** The same join with some other constants in its tests, as another analyst would write it. */
+    Join relative(Dice dice) {
+        var changed = tests.stream()
+                .map(test -> CONSTANT.matcher(test).replaceAll(constant -> {
+                    int digit = Integer.parseInt(constant.group());
+                    return "" + (dice.chance(0.4) ? digit : Math.max(1, Math.min(9, digit + dice.between(-3, 3))));
+                }))
+                .toList();
+        return withConditions(keys, changed);
     }
 
     int rounds() {

@@ -12,9 +12,12 @@ enum Storage {
     CACHED,
     PARQUET;
 
+    /** Draws only what a night has: sharing, over tables that never change. */
+    static final boolean NIGHT = Boolean.getBoolean("fuzz.night");
+
     /** Scanning a file costs Spark tens of milliseconds however small it is, so files are drawn seldom. */
     static Storage draw(Dice dice) {
-        return dice.chance(0.8) ? dice.pick(RDD, SNAPSHOT) : dice.pick(values());
+        return NIGHT ? SNAPSHOT : dice.chance(0.8) ? dice.pick(RDD, SNAPSHOT) : dice.pick(values());
     }
 
     Dataset<Row> hold(Dataset<Row> rows, int partitions, Path folder) {

@@ -1,0 +1,104 @@
+package hypercube.spark.family
+
+import java.util.WeakHashMap
+import java.util.concurrent.locks.ReentrantLock
+
+import scala.collection.mutable
+
+import hypercube.spark.recognise.{Block, Outline}
+import hypercube.spark.round.{Audience, Tuning}
+import org.apache.commons.lang3.exception.ExceptionUtils
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.classic.SparkSession
+import org.slf4j.LoggerFactory
+
+/**
+ * The blocks that a session expects to run, and that differ only in their constants. The first to arrive joins the
+ * [[Envelope]] of them all, and each then sifts its own tuples from the [[Haul]].
+ *
+ * Nothing depends on this: whenever it does not pay, or fails, a member runs its own round.
+ */
+private final class Family {
+  private val waiting = mutable.ArrayBuffer.empty[Outline]
+  private val joining = new ReentrantLock
+  private var haul: Option[Haul] = None
+  @volatile private var tries = Family.MostTries
+
+  private def expect(member: Outline): Unit = synchronized(waiting += member)
+
+  /** The rounds that have yet to end, or at least to begin. */
+  private def rounds: Int = synchronized(if (tries == 0) waiting.size else if (haul.isEmpty) waiting.size.min(1) else 0)
+
+  private def serve(member: Outline, counted: Boolean, audience: Audience)(
+      join: Envelope => Haul): Option[Seq[Packed]] = try {
+    def sift(from: Haul) = from.sift(member, counted)
+    joining.lockInterruptibly()
+    val sifted =
+      try
+        synchronized(haul).flatMap(known => sift(known).map(known -> _)) match {
+          case Some((known, tuples)) => Option.when(known.isLentTo(audience))(tuples)
+          case None => envelope(member).flatMap(attempt(_, join)).flatMap(sift)
+        }
+      finally joining.unlock()
+    sifted.map(_.toList)
+  } finally
+    synchronized {
+      waiting -= member
+      if (waiting.isEmpty) haul = None
+    }
+
+  private def envelope(leader: Outline): Option[Envelope] = synchronized {
+    Option.when(tries > 0 && waiting.size > 1 && waiting.contains(leader)) {
+      new Envelope(leader +: waiting.toSeq.diff(Seq(leader)))
+    }
+  }
+
+  private def attempt(envelope: Envelope, join: Envelope => Haul): Option[Haul] = {
+    tries -= 1
+    try {
+      val joined = Some(join(envelope))
+      synchronized { haul = joined }
+      joined
+    } catch {
+      case failure: Exception if !failure.isInstanceOf[InterruptedException] =>
+        if (ExceptionUtils.hasCause(failure, classOf[Haul.NotWorthIt])) tries = 0
+        Family.log.warn(
+          s"A family of ${envelope.members.size} did not share a round: ${ExceptionUtils.getRootCauseMessage(failure)}")
+        None
+    }
+  }
+}
+
+private[spark] object Family {
+  private val MostTries = 3
+  private val log = LoggerFactory.getLogger(classOf[Family])
+  private val sessions = new WeakHashMap[SparkSession, mutable.Map[Any, Family]]
+
+  def expect(session: SparkSession, block: Block): Unit = for (outline <- Outline.of(block)) synchronized {
+    sessions
+      .computeIfAbsent(session, _ => mutable.Map.empty)
+      .getOrElseUpdate(Envelope.kinship(outline), new Family)
+      .expect(outline)
+  }
+
+  /** How many rounds the session still expects, if it ever expected any. */
+  def rounds(session: SparkSession): Option[Int] = synchronized(
+    Option(sessions.get(session)).map(_.values.map(_.rounds).sum))
+
+  /** The block's output, unless it must run a round of its own. */
+  def output(
+      session: SparkSession,
+      block: Block,
+      counted: Boolean,
+      tuning: Tuning,
+      audience: Audience): Option[RDD[InternalRow]] = for {
+    families <- synchronized(Option(sessions.get(session)))
+    member <- Outline.of(block)
+    family <- synchronized(families.get(Envelope.kinship(member)))
+    tuples <- family.serve(member, counted, audience)(Haul.of(session, _, tuning, audience))
+  } yield {
+    audience.moved(tuples.map(_.count.toLong).sum)
+    new PackedRdd(session.sparkContext, tuples)
+  }
+}

@@ -1,0 +1,20 @@
+package hypercube.spark.round
+
+/** Whoever follows a query. */
+trait Audience {
+
+  /** Charges the query for a round of its own. */
+  def follow(round: Progress): Unit
+
+  /** Charges the query for a round that another has run. */
+  def borrow(round: Progress): Unit
+
+  /** Takes back a round that has moved no row for the query. */
+  def forget(round: Progress): Unit
+
+  /** Tells of the estimate so far, and may throw to refuse the query. */
+  def announce(): Unit
+
+  /** Counts rows that moved outside the cube. */
+  def moved(otherRows: Long): Unit
+}
