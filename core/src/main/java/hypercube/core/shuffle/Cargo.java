@@ -4,9 +4,13 @@ import hypercube.core.join.Index;
 import hypercube.core.query.Query;
 import hypercube.core.route.Routing;
 import hypercube.core.tile.Block;
+import hypercube.core.tile.BlockReader;
+import hypercube.core.tile.BlockWriter;
+import hypercube.core.tile.Rows;
 import java.io.Serializable;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** What the tiles of one lane hold: all that a cell needs to know of the routing. */
 public record Cargo(long atoms, int[] columns, long indexBytes) implements Serializable {
@@ -18,6 +22,16 @@ public record Cargo(long atoms, int[] columns, long indexBytes) implements Seria
                         .findFirst()
                         .orElseThrow())
                 .toList();
+    }
+
+    /** One block with the rows of several, all of one tile. */
+    byte[] repack(List<Block> blocks) {
+        Rows rows = BlockReader.read(blocks, columns, atoms);
+        long[] masks = rows.masks() != null
+                ? rows.masks()
+                : LongStream.generate(() -> atoms).limit(rows.size()).toArray();
+        int[] all = IntStream.range(0, rows.size()).toArray();
+        return new BlockWriter().write(blocks.get(0).header().tile(), rows, columns, all, masks, 0, all.length);
     }
 
     /** The memory that blocks take once they are unpacked and indexed. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -18,6 +19,13 @@ import java.util.stream.IntStream;
 public final class Holding implements AutoCloseable {
     /** Packed blocks stay in memory only if there is also room to unpack them, which matters more. */
     private static final int UNPACKING_FACTOR = 3;
+
+    /** What it takes to know of a block, wherever its bytes are. */
+    private static final int BLOCK_BYTES = 120;
+
+    private static final int SMALL_BYTES = 16 << 10;
+    private static final int SMALL_ROWS = 1024;
+    private static final int BLOCKS_JOINED = 24;
 
     private static final long WAIT_MILLIS = 50;
     private static final int MAX_WAITS = 4000;
@@ -29,6 +37,8 @@ public final class Holding implements AutoCloseable {
     private final Map<Integer, List<Block>> tiles = new HashMap<>();
     private Map<List<Integer>, Unpacked> shared;
     private long sharedBytes;
+    private long packedBytes;
+    private long blockCount;
     private int waits;
 
     public Holding(Manifest manifest, List<Cargo> cargo, Memory memory, Supplier<Path> scratchFile) {
@@ -38,6 +48,7 @@ public final class Holding implements AutoCloseable {
         boolean fits = memory.tryReserve(UNPACKING_FACTOR * manifest.bytes());
         if (fits) {
             memory.release((UNPACKING_FACTOR - 1) * manifest.bytes());
+            packedBytes = manifest.bytes();
         }
         this.spool = fits ? null : new Spool(scratchFile.get());
     }
@@ -72,8 +83,33 @@ public final class Holding implements AutoCloseable {
     }
 
     public synchronized void add(List<Block> blocks) {
+        blockCount += blocks.size();
         blocks.forEach(block -> tiles.computeIfAbsent(block.header().tile(), tile -> new ArrayList<>())
                 .add(block));
+    }
+
+    /**
+     * Joins the small blocks of each tile on disk, which would take more memory to know of and more time to read than
+     * their rows are worth, and accounts for those that are left. The rows are the same afterwards, even if it fails.
+     */
+    public synchronized void consolidate() {
+        for (int i = 0; spool != null && i < manifest.tiles().length; i++) {
+            List<Block> blocks = tiles.getOrDefault(manifest.tiles()[i], List.of());
+            List<Block> small = blocks.stream().filter(Holding::isSmall).toList();
+            for (int from = 0; from + BLOCKS_JOINED <= small.size(); from += BLOCKS_JOINED) {
+                List<Block> some = small.subList(from, from + BLOCKS_JOINED);
+                Block joined =
+                        receive(cargo(manifest.readers()[i]).repack(some)).get(0);
+                blocks.removeAll(new HashSet<>(some));
+                blocks.add(joined);
+                blockCount -= BLOCKS_JOINED - 1;
+            }
+        }
+        long more = (spool == null ? manifest.bytes() : 0) + BLOCK_BYTES * blockCount - packedBytes;
+        if (more < 0) {
+            memory.release(-more);
+        }
+        packedBytes += more <= 0 || memory.tryReserve(more) ? more : 0;
     }
 
     /** Throws unless every tile has just the rows that the mappers wrote, so that none is missing or doubled. */
@@ -99,9 +135,8 @@ public final class Holding implements AutoCloseable {
     @Override
     public synchronized void close() {
         rest();
-        if (spool == null) {
-            memory.release(manifest.bytes());
-        } else {
+        memory.release(packedBytes);
+        if (spool != null) {
             spool.close();
         }
     }
@@ -144,7 +179,7 @@ public final class Holding implements AutoCloseable {
             if (memory.tryReserve(bytes)) {
                 sharedBytes = bytes;
                 shared = new HashMap<>();
-            } else if (bytes + manifest.bytes() > memory.limit() || waits++ >= MAX_WAITS) {
+            } else if (bytes + Math.max(packedBytes, manifest.bytes()) > memory.limit() || waits++ >= MAX_WAITS) {
                 break;
             } else {
                 wait(WAIT_MILLIS);
@@ -160,6 +195,10 @@ public final class Holding implements AutoCloseable {
                         List.of(region.firstTile()[atom], region.tileCount()[atom]),
                         missing -> new Unpacked(blocks(region, atom), cargo(atom))))
                 .toList();
+    }
+
+    private static boolean isSmall(Block block) {
+        return block.header().length() < SMALL_BYTES && block.header().rows() < SMALL_ROWS;
     }
 
     /** Apart from {@link #receive}, so that the block does not hold on to the bytes that it came in. */

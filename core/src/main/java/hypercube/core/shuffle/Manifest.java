@@ -1,17 +1,22 @@
 package hypercube.core.shuffle;
 
 import hypercube.core.route.Cell;
+import hypercube.core.route.Region;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
  * The tiles that a cell must fetch, and what the mappers wrote to them.
  *
+ * @param readers for each tile, an atom that reads it
  * @param runs the tiles as ranges, each of which is one stretch of a mapper's file
  */
-public record Manifest(int[] tiles, long[] weights, List<Run> runs, long rows, long bytes) implements Serializable {
+public record Manifest(int[] tiles, int[] readers, long[] weights, List<Run> runs, long rows, long bytes)
+        implements Serializable {
     public record Run(int from, int to) implements Serializable {}
 
     public static Manifest of(Cell cell, TileTotals totals) {
@@ -29,7 +34,17 @@ public record Manifest(int[] tiles, long[] weights, List<Run> runs, long rows, l
         long[] weights = IntStream.of(tiles)
                 .mapToLong(tile -> totals.weights().values()[tile])
                 .toArray();
+        Map<Integer, Integer> readers = new HashMap<>();
+        for (Region region : cell.regions()) {
+            IntStream.range(0, region.firstTile().length)
+                    .forEach(atom -> region.tiles(atom).forEach(tile -> readers.put(tile, atom)));
+        }
         return new Manifest(
-                tiles, weights, runs, totals.rows().sum(tiles), totals.bytes().sum(tiles));
+                tiles,
+                IntStream.of(tiles).map(readers::get).toArray(),
+                weights,
+                runs,
+                totals.rows().sum(tiles),
+                totals.bytes().sum(tiles));
     }
 }

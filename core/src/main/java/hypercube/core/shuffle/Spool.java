@@ -7,11 +7,16 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A local file for the blocks of a cell that memory cannot hold. It uses no channel, which an interrupt would close. */
 final class Spool implements AutoCloseable {
     private final Path path;
     private final RandomAccessFile file;
+    /** Each has its own position, so that threads need not take turns. */
+    private final Queue<RandomAccessFile> idleReaders = new ConcurrentLinkedQueue<>();
+
     private long length;
 
     Spool(Path path) {
@@ -38,9 +43,13 @@ final class Spool implements AutoCloseable {
     ByteBuffer readBlock(long position, int blockLength) {
         byte[] bytes = new byte[blockLength];
         try {
-            synchronized (this) {
-                file.seek(position);
-                file.readFully(bytes);
+            RandomAccessFile reader = idleReaders.poll();
+            reader = reader == null ? new RandomAccessFile(path.toFile(), "r") : reader;
+            try {
+                reader.seek(position);
+                reader.readFully(bytes);
+            } finally {
+                idleReaders.add(reader);
             }
         } catch (IOException failure) {
             throw failed("read", failure);
@@ -53,6 +62,9 @@ final class Spool implements AutoCloseable {
     public synchronized void close() {
         try {
             file.close();
+            for (RandomAccessFile reader : idleReaders) {
+                reader.close();
+            }
             Files.deleteIfExists(path);
         } catch (IOException failure) {
             throw failed("remove", failure);

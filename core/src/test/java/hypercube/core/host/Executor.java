@@ -100,6 +100,7 @@ public final class Executor implements Join.Host, Memory {
                 }
             }
         }
+        holding.consolidate();
         holding.verify();
     }
 
