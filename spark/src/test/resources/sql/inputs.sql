@@ -63,3 +63,8 @@ WITH drawn AS (SELECT src, rand() AS r FROM e) SELECT count(*) FROM drawn a JOIN
 WITH t AS (SELECT id % 2 AS k, id % 5 AS tag FROM range(0, 100, 1, 1))
 SELECT count(*) FROM t a JOIN t b ON a.k = b.k WHERE a.tag = 0 AND b.tag < 3;
 --> 600
+
+-- A computed column may be far wider than those it is made of, and then a chunk of those becomes several.
+WITH t AS (SELECT id, if(id % 5 = 0, NULL, repeat('x', 3000) || id) AS memo FROM range(0, 4000, 1, 1))
+SELECT count(*), sum(a.id), sum(length(a.memo || b.memo)) FROM t a JOIN t b ON a.id = b.id + 1 WHERE a.id >= 1000 AND b.id < 3001;
+--> 2002 | 4005001 | 7209600

@@ -59,6 +59,15 @@ public final class Chunk {
         return mask;
     }
 
+    /** A stretch of the rows. The one that begins the chunk counts the stated rows of all. */
+    public Chunk slice(int from, int to) {
+        if (to - from == rows.size()) {
+            return this;
+        }
+        Chunk part = gather(IntStream.range(from, to).toArray(), to - from, null);
+        return from == 0 ? part : new Chunk(part.rows, part.live, new long[statedRows.length]);
+    }
+
     /** Drops the rows that serve no atom, if that is worth a copy. */
     public Chunk compacted() {
         int[] used = Bits.rows(union(atoms()));

@@ -17,7 +17,14 @@ final class Packer(types: Seq[DataType], capacity: Int) {
   private val builders = Array.fill(types.size)(new ColumnBuilder(capacity))
   private var size = 0
 
-  def isFull: Boolean = size >= Packer.ChunkRows || builders.exists(_.heapBytes > Packer.ChunkHeapBytes)
+  /** A wide table has shorter chunks, and no larger ones. */
+  private val shortening = math.max(1, (types.size + Packer.ChunkColumns - 1) / Packer.ChunkColumns)
+  private val chunkRows = math.max(1, Packer.ChunkBatches / shortening) * Packer.BatchRows
+  private val chunkHeapBytes = Packer.ChunkHeapBytes / shortening
+
+  def isFull: Boolean = size >= chunkRows || isHeapFull
+
+  def isHeapFull: Boolean = builders.exists(_.heapBytes > chunkHeapBytes)
 
   def add(row: InternalRow): Unit = {
     var column = 0
@@ -38,7 +45,7 @@ final class Packer(types: Seq[DataType], capacity: Int) {
     for (column <- builders.indices) {
       val vector = batch.column(column)
       val builder = builders(column)
-      if (size + count > capacity) builder.reserve(math.max(size + count, Packer.ChunkRows))
+      if (size + count > capacity) builder.reserve(math.max(size + count, chunkRows))
       types(column) match {
         case LongType | TimestampType | TimestampNTZType if !vector.hasNull => Packer.addLongs(vector, count, builder)
         case IntegerType | DateType if !vector.hasNull => Packer.addInts(vector, count, builder)
@@ -61,8 +68,12 @@ final class Packer(types: Seq[DataType], capacity: Int) {
 object Packer {
 
   /** Whole batches, and a column just under a mebibyte, which is what a collector's regions are multiples of. */
-  private val ChunkRows = 31 * 4096
-  private val ChunkHeapBytes = 2 << 20
+  private val ChunkBatches = 31
+  private val BatchRows = 4096
+  private val ChunkColumns = 8
+
+  /** Likewise just under two, with room for the last row. */
+  private val ChunkHeapBytes = (2 << 20) - (64 << 10)
 
   private trait Appender {
     def append(row: InternalRow, to: ColumnBuilder): Unit
@@ -75,7 +86,7 @@ object Packer {
 
   private def chunks[T](input: Iterator[T], types: Seq[DataType])(add: (Packer, T) => Unit): Iterator[Rows] =
     Iterator.continually(input).takeWhile(_.hasNext).map { _ =>
-      val packer = new Packer(types, 4096)
+      val packer = new Packer(types, BatchRows)
       while (!packer.isFull && input.hasNext) add(packer, input.next())
       packer.result()
     }

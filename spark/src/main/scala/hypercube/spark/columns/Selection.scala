@@ -2,8 +2,7 @@ package hypercube.spark.columns
 
 import scala.collection.mutable
 
-import hypercube.core.query.Query
-import hypercube.core.tile.{Bits, Chunk, Column, Range, Rows}
+import hypercube.core.tile.{Bits, Chunk, Range, Rows}
 import org.apache.commons.lang3.SerializationUtils
 import org.apache.spark.sql.catalyst.expressions._
 
@@ -39,7 +38,8 @@ final class Selector(selection: Selection) {
   private val predicates = mutable.Map.empty[Expression, BasePredicate]
   private val projections = mutable.Map.empty[Expression, UnsafeProjection]
 
-  def apply(rows: Rows): Chunk = {
+  /** One chunk, unless the columns that are computed are wide. Those are made for a few rows at a time. */
+  def apply(rows: Rows): Iterator[Chunk] = {
     val all = Bits.all(rows.size)
     val live = new Array[Array[Long]](selection.atoms)
     val statedRows = new Array[Long](selection.atoms)
@@ -54,13 +54,37 @@ final class Selector(selection: Selection) {
         statedRows(atom) = Bits.count(passing).toLong
       }
     }
-    val columns = selection.columns.map { made =>
-      made.value match {
-        case scanned: BoundReference => rows.columns()(scanned.ordinal)
-        case computed => compute(rows, Query.members(made.users).map(live).reduce(Bits.or), computed)
-      }
+    val scanned = selection.columns.map(_.value).map {
+      case column: BoundReference => rows.columns()(column.ordinal)
+      case _ => null
     }
-    new Chunk(new Rows(rows.size, columns.toArray), live, statedRows)
+    val whole = new Chunk(new Rows(rows.size, scanned.toArray), live, statedRows)
+    Iterator.unfold(0)(from => Option.when(from < rows.size)(complete(rows, whole, from)))
+  }
+
+  /** The rows of `whole` that begin at `from`, with their computed columns, and where they end. */
+  private def complete(rows: Rows, whole: Chunk, from: Int): (Chunk, Int) = {
+    val computations =
+      for ((made, column) <- selection.columns.zipWithIndex if whole.rows.columns()(column) == null)
+        yield new Computation(column, made.value, rows, whole.union(made.users), rows.size - from)
+    var to = if (computations.isEmpty) rows.size else from
+    while (to < rows.size && !computations.exists(_.packer.isHeapFull)) {
+      val end = math.min(rows.size, to + Selector.StepRows)
+      computations.foreach(_.add(to, end))
+      to = end
+    }
+    val part = whole.slice(from, to)
+    for (done <- computations) part.rows.columns()(done.column) = done.packer.result().columns()(0)
+    (part, to)
+  }
+
+  private final class Computation(val column: Int, value: Expression, rows: Rows, needed: Array[Long], capacity: Int) {
+    val packer = new Packer(Seq(value.dataType), capacity)
+    private val projection = projections.getOrElseUpdate(value, Generated.projection(Seq(unshared(value))))
+    private val row = new RowsRow(rows)
+
+    def add(from: Int, to: Int): Unit =
+      for (at <- from until to) if (Bits.has(needed, at)) packer.add(projection(row.at(at))) else packer.addNulls()
   }
 
   private def keep(rows: Rows, bits: Array[Long], ranges: Seq[Range]): Array[Long] =
@@ -72,14 +96,10 @@ final class Selector(selection: Selection) {
     Bits.keep(bits, at => predicate.eval(row.at(at)))
   }
 
-  private def compute(rows: Rows, needed: Array[Long], value: Expression): Column = {
-    val projection = projections.getOrElseUpdate(value, Generated.projection(Seq(unshared(value))))
-    val packer = new Packer(Seq(value.dataType), rows.size)
-    val row = new RowsRow(rows)
-    for (at <- 0 until rows.size) if (Bits.has(needed, at)) packer.add(projection(row.at(at))) else packer.addNulls()
-    packer.result().columns()(0)
-  }
-
   /** Spark gives each task its own copy, so its expressions keep state, such as a lambda's variable, and do not say so. */
   private def unshared(expression: Expression): Expression = SerializationUtils.clone(Tuple1(expression))._1
+}
+
+private object Selector {
+  private val StepRows = 64
 }

@@ -20,14 +20,14 @@ private final class ChunkReader(errand: Errand, round: RoundSite, cache: SplitCa
     val reading = errand.readings(source)
     reading.keeping match {
       case Keeping.ForRound(family) =>
-        cache.get[Chunk](family, split).map(_.iterator.map(chunk => narrow(source, chunk)(chunk)))
+        cache.get[Chunk](family, split).map(_.iterator.map(again(source, _)))
       case Keeping.Shared(family, columns, rows) =>
         // Many queries read these, so a damaged copy is never used. The split is scanned again instead.
         val own = split - reading.firstSplit
         cache
           .get[Rows](family, own)
           .filter(_.map(_.size.toLong).sum == rows(own))
-          .map(_.iterator.map(shared(source, columns)))
+          .map(_.iterator.flatMap(shared(source, columns)))
       case Keeping.BySpark => None
     }
   }
@@ -37,11 +37,11 @@ private final class ChunkReader(errand: Errand, round: RoundSite, cache: SplitCa
     val reading = errand.readings(source)
     reading.keeping match {
       case Keeping.ForRound(family) =>
-        cache.through(family, split, scan.map(select(source, _).combined)).map(chunk => narrow(source, chunk)(chunk))
+        cache.through(family, split, scan.flatMap(select(source, _)).map(_.combined)).map(once(source, _))
       case Keeping.Shared(family, columns, _) =>
-        cache.through(family, split - reading.firstSplit, scan).map(shared(source, columns))
+        cache.through(family, split - reading.firstSplit, scan).flatMap(shared(source, columns))
       // These rows may come in another order next time, so they must not be combined.
-      case Keeping.BySpark => scan.map(rows => narrow(source, rows)(select(source, rows)))
+      case Keeping.BySpark => scan.flatMap(rows => selected(source, rows, rows))
     }
   }
 
@@ -54,25 +54,46 @@ private final class ChunkReader(errand: Errand, round: RoundSite, cache: SplitCa
     }
   }
 
-  private def shared(source: Int, columns: Seq[Int])(rows: Rows): Chunk =
-    narrow(source, rows)(select(source, new Rows(rows.size, columns.map(rows.columns()(_)).toArray)))
+  private def shared(source: Int, columns: Seq[Int])(rows: Rows): Iterator[Chunk] =
+    selected(source, rows, new Rows(rows.size, columns.map(rows.columns()(_)).toArray))
 
-  private def select(source: Int, rows: Rows): Chunk =
+  /** Rows that make several chunks are too large to remember. */
+  private def selected(source: Int, origin: Rows, rows: Rows): Iterator[Chunk] = recall(source, origin) match {
+    case Some(before) => Iterator(remember(source, origin, narrow(source, before)))
+    case None =>
+      select(source, rows).map { chunk =>
+        if (chunk.rows.size < rows.size) once(source, chunk)
+        else remember(source, origin, narrow(source, Narrowed(chunk, Set.empty)))
+      }
+  }
+
+  private def select(source: Int, rows: Rows): Iterator[Chunk] =
     selectors.getOrElseUpdate(source, new Selector(errand.readings(source).selection))(rows)
 
-  private def narrow(source: Int, origin: AnyRef)(fresh: => Chunk): Chunk = {
+  private def once(source: Int, chunk: Chunk): Chunk = narrow(source, Narrowed(chunk, Set.empty)).chunk
+
+  private def again(source: Int, chunk: Chunk): Chunk =
+    remember(source, chunk, narrow(source, recall(source, chunk).getOrElse(Narrowed(chunk, Set.empty))))
+
+  private def narrow(source: Int, before: Narrowed): Narrowed = {
     round.stopIfDropped()
-    val memo = round.narrowed(source)
-    val before = Option(memo.get(origin)).flatMap(soft => Option(soft.get)).getOrElse(Narrowed(fresh, Set.empty))
-    val after = errand.restrictions.zipWithIndex.foldLeft(before) {
+    errand.restrictions.zipWithIndex.foldLeft(before) {
       case (Narrowed(chunk, applied), (Restriction(atom, column, filter), index))
           if !applied(index) && Query.has(errand.pass.atoms & errand.query.readers(source), atom) =>
         val kept = filter.fold(identity, _.value).keep(chunk.rows.words(column), chunk.live(atom))
         Narrowed(chunk.narrowed(atom, kept), applied + index)
       case (unchanged, _) => unchanged
     }
-    // A memo that is its own key would keep an evicted chunk alive.
-    if (after.chunk ne origin) memo.put(origin, new SoftReference(after))
+  }
+
+  private def recall(source: Int, origin: AnyRef): Option[Narrowed] =
+    Option(round.narrowed(source).remove(origin)).flatMap(soft => Option(soft.get))
+
+  /** No pass follows the map. A memo that is its own key would keep an evicted chunk alive. */
+  private def remember(source: Int, origin: AnyRef, after: Narrowed): Chunk = {
+    if (!errand.pass.isInstanceOf[MapPass] && (after.chunk ne origin)) {
+      round.narrowed(source).put(origin, new SoftReference(after))
+    }
     after.chunk
   }
 }
