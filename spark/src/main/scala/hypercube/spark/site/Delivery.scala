@@ -31,15 +31,26 @@ private final class Delivery(val holding: Holding, site: Site, round: RoundSite,
 
   def await(task: TaskContext, remap: Remap => Unit): Unit = while (!isComplete(task)) {
     Scheduler.stopIfKilled(task)
-    val batch = takeBatch()
+    if (!site.buffers.lend(fetchBatch(task, _))) awaitOutputs(task, remap)
+  }
+
+  /** False if there is nothing to fetch for now. */
+  private def fetchBatch(task: TaskContext, bufferBytes: Int): Boolean = {
+    val batch = takeBatch(bufferBytes)
     if (batch.nonEmpty) {
-      try new Fetch(task, batch).run()
+      try new Fetch(task, batch, bufferBytes).run()
       finally
         synchronized {
           batch.flatMap(_.splits).foreach(underWay.clear(_))
           notifyAll()
         }
-    } else if (missing.isEmpty) {
+      holding.consolidate()
+    }
+    batch.nonEmpty
+  }
+
+  private def awaitOutputs(task: TaskContext, remap: Remap => Unit): Unit = {
+    if (missing.isEmpty) {
       synchronized(if (!underWay.isEmpty) wait(Delivery.PollMillis))
     } else {
       val known = round.outputs
@@ -73,14 +84,14 @@ private final class Delivery(val holding: Holding, site: Site, round: RoundSite,
   }
 
   /** Outputs only ever break up into smaller ones, so one split of each tells whether it is needed. */
-  private def takeBatch(): Seq[Output] = synchronized {
+  private def takeBatch(bufferBytes: Int): Seq[Output] = synchronized {
     val outputs = round.outputs
     var bytes = 0.0
     val batch = outputs.indices.iterator
       .map(index => outputs((index + rotation) % outputs.length))
       .filter(output => !arrived.get(output.splits(0)) && !underWay.get(output.splits(0)))
       .takeWhile { output =>
-        val room = bytes < site.bufferBytes
+        val room = bytes < bufferBytes
         // Local files are read by the caller, so threads had better take them one by one.
         bytes += output.bytes * shareOfBytes * (if (output.server == round.server) 16 else 1)
         room
@@ -91,7 +102,7 @@ private final class Delivery(val holding: Holding, site: Site, round: RoundSite,
     batch
   }
 
-  private final class Fetch(task: TaskContext, batch: Seq[Output]) {
+  private final class Fetch(task: TaskContext, batch: Seq[Output], bufferBytes: Int) {
     private final class Pending(val output: Output) {
       val blocks = new java.util.ArrayList[Block]
       var pieces: Int = output.segments.length * holding.manifest.runs.size
@@ -127,7 +138,7 @@ private final class Delivery(val holding: Holding, site: Site, round: RoundSite,
     private def requestPaced(outputs: Seq[Output]): Unit = {
       val segments = segmentsOf(outputs)
       val segmentBytes = 1 + outputs.map(_.bytes).sum * shareOfBytes / segments.size
-      for (some <- segments.grouped(math.max(1, (site.bufferBytes / segmentBytes).toInt)) if !over) {
+      for (some <- segments.grouped(math.max(1, (bufferBytes / segmentBytes).toInt)) if !over) {
         request(some)(pieces.put)
         val asked = some.size * holding.manifest.runs.size
         while (!over && !taken(outputs.head.server).tryAcquire(asked, Delivery.PollMillis, TimeUnit.MILLISECONDS)) {}

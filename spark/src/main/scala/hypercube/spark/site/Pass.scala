@@ -54,12 +54,15 @@ final case class Mapped(totals: TileTotals, digests: Map[Int, Long], outputs: Se
 final case class MapPass(routing: Routing, blockRows: Int, rehearsal: Boolean) extends Pass[Mapped] {
   override def atoms: Long = -1
 
-  override def run(errand: Errand, round: RoundSite, splits: Iterator[(Int, Iterator[Chunk])]): Mapped = {
+  override def run(errand: Errand, round: RoundSite, splits: Iterator[(Int, Iterator[Chunk])]): Mapped =
+    round.buffers.lend(write(errand, round, splits, _))
+
+  private def write(errand: Errand, round: RoundSite, splits: Iterator[(Int, Iterator[Chunk])], bufferBytes: Int) = {
     val segments = Array.newBuilder[Long]
     val writer = new TileWriter(
       routing,
       blockRows,
-      round.bufferBytes,
+      bufferBytes,
       (tileBytes, blocks) => if (!rehearsal) segments += round.writeSegment(tileBytes, blocks.asScala))
     val digests = splits.map { case (split, chunks) =>
       split -> writer.write(errand.sourceOf(split), split, chunks.asJava)

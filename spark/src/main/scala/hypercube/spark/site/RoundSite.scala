@@ -24,7 +24,7 @@ final class RoundSite private[site] (val id: Int, site: Site) {
   @volatile private var located = Located(-1, Some(Array.empty), None)
   @volatile private var dropped = false
 
-  private[site] def bufferBytes: Int = site.bufferBytes
+  private[site] def buffers: Buffers = site.buffers
 
   private[site] def server: Server = site.files.here
 

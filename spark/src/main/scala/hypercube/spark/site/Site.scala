@@ -23,20 +23,21 @@ final class Site private (private val env: SparkEnv) {
   private val cores = env.conf.getInt("spark.executor.cores", Runtime.getRuntime.availableProcessors)
   private val passThreads = ExecutionContext.fromExecutorService(Executors.newFixedThreadPool(cores, daemons("pass")))
 
-  /** What one thread may have in hand while it maps or fetches. Nothing accounts for it, so it is a small part of the heap. */
-  private[site] val bufferBytes: Int = math.min(24L << 20, Runtime.getRuntime.maxMemory / cores / 32).toInt
-
   /** For what only waits, such as connecting. */
   private[site] val waitingThreads =
     ExecutionContext.fromExecutorService(Executors.newCachedThreadPool(daemons("fetch")))
 
   private val post = new Post.Executor(env, order => obey(Wire.read[Order](order)))
 
-  /** Cells take storage memory, since their tasks share it. They leave some for the tasks' own sorts and aggregates. */
-  private[site] val memory: Memory = new Memory {
+  private val managed = new Memory {
     override def tryReserve(bytes: Long): Boolean = storage.tryReserve(bytes)
     override def release(bytes: Long): Unit = storage.release(bytes)
-  }.capped(Site.cellBytes(Storage.poolBytes(env)))
+  }
+
+  /** Cells take storage memory, since their tasks share it. They leave some for the tasks' own sorts and aggregates. */
+  private[site] val memory: Memory = managed.capped(Site.cellBytes(Storage.poolBytes(env)))
+
+  private[site] val buffers = new Buffers(managed.capped(Storage.poolBytes(env) / 8), cores)
 
   /** Runs an errand over one split, in a task that can scan it. */
   def run(errand: Errand, split: Int, scan: Iterator[Rows]): Ran = {
@@ -90,8 +91,11 @@ final class Site private (private val env: SparkEnv) {
           .traverse(groups) { group =>
             Site.surely {
               val reader = new ChunkReader(errand, site, cache)
-              val found = group.flatMap(split => reader.cached(split).map(split -> _))
-              (found.map(_._1), Option.when(found.nonEmpty)(errand.pass.run(errand, site, found.iterator)))
+              // Each split is looked up as its turn comes, since one that is in hand cannot be freed by eviction.
+              val read = Array.newBuilder[Int]
+              val found = group.iterator.flatMap(split => reader.cached(split).map(split -> _)).tapEach(read += _._1)
+              val result = Option.when(found.hasNext)(errand.pass.run(errand, site, found))
+              (read.result(), result)
             }
           }
           .flatMap { parts =>
