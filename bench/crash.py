@@ -1,8 +1,11 @@
 """One long query, with a machine killed or frozen part of the way through it, against the same query left alone.
 
-Choose --transfers so that the query takes a minute or more.
+Every run with a fault follows its own warm run without one, so that a cluster that is still gaining speed flatters
+neither. Choose --transfers so that the query takes a minute or more.
 """
 
+import collections
+import itertools
 import statistics
 import sys
 import time
@@ -20,43 +23,52 @@ def add_options(parser):
 
 
 def measure(options, record):
-    file = next(engine.QUERIES.glob(f"{options.query}*.sql"))
     with engine.opened(options) as system:
         system.load(engine.data_for(system, options))
-        overruns = []
-        warm_up = next(engine.QUERIES.glob(f"{options.warm_up or options.query}*.sql"))
-
-        def run(name, fault=None, after_seconds=0):
+        runs = Runs(system, options, record)
+        system.run("query", runs.file)
+        calm, struck = collections.defaultdict(list), collections.defaultdict(list)
+        for number, percent, fault in itertools.product(range(options.runs), options.at, options.faults):
+            name = f"{fault}-{percent}-{number}"
             victim = machine.choose(system, options, "worker")
-            # Executors that have just started are slow, and one has just started after every fault.
-            system.run("query", warm_up if overruns else file)
-            out = record.folder / name
-            query = system.start("query", file, "--out", out)
-            if fault:
-                await_start(out, query)
-                time.sleep(after_seconds)
-                if out.exists():
-                    sys.exit(f"The query ended before the fault of {name} could strike.")
-                victim.strike(fault)
-            report = system.finish(query)
-            if fault:
-                victim.revive()
-            record.expect(out, file.read_text())
-            overruns.append(report["shuffled_rows"] / max(report["estimated_rows"], 1))
-            print(f"{name:14} {report['seconds'][0]:8.1f} s, shuffled / estimate {overruns[-1]:.2f}")
-            return report["seconds"][0]
+            # An executor that has just started is slow, and one has just started after every fault.
+            system.run("query", runs.warm_up)
+            seconds = runs.time(f"before-{name}")
+            calm[fault, percent].append(seconds)
+            struck[fault, percent].append(runs.time(name, lambda: victim.strike(fault), seconds * percent / 100))
+            victim.revive()
 
-        alone = [run(f"alone-{number}") for number in range(options.runs)]
+    for (fault, percent), seconds in struck.items():
+        record.ratio(f"time with a {fault} at {percent}% / without", seconds, calm[fault, percent])
+    if {"kill", "freeze"} <= set(options.faults):
         for percent in options.at:
-            moment = statistics.median(alone) * percent / 100
-            seconds = {}
-            for fault in options.faults:
-                seconds[fault] = [run(f"{fault}-{percent}-{number}", fault, moment) for number in range(options.runs)]
-                record.ratio(f"time with a {fault} at {percent}% / without", seconds[fault], alone)
-            if len(seconds) == 2:
-                extra = statistics.median(seconds["freeze"]) - statistics.median(seconds["kill"])
-                record.figure(f"a freeze at {percent}% costs {extra:+.1f} s beside a kill")
-    record.figure(f"shuffled / estimate, at most: {max(overruns):.3f}")
+            extra = statistics.median(struck["freeze", percent]) - statistics.median(struck["kill", percent])
+            record.figure(f"a freeze at {percent}% costs {extra:+.1f} s beside a kill")
+    record.figure(f"shuffled / estimate, at most: {max(runs.overruns):.3f}")
+
+
+class Runs:
+    def __init__(self, system, options, record):
+        self.system, self.record = system, record
+        self.file, self.warm_up = (
+            next(engine.QUERIES.glob(f"{prefix}*.sql")) for prefix in (options.query, options.warm_up or options.query)
+        )
+        self.overruns = []
+
+    def time(self, name, strike=None, after_seconds=0):
+        out = self.record.folder / name
+        query = self.system.start("query", self.file, "--out", out)
+        if strike:
+            await_start(out, query)
+            time.sleep(after_seconds)
+            if out.exists():
+                sys.exit(f"The query ended before the fault of {name} could strike.")
+            strike()
+        report = self.system.finish(query)
+        self.record.expect(out, self.file.read_text())
+        self.overruns.append(report["shuffled_rows"] / max(report["estimated_rows"], 1))
+        print(f"{name:20} {report['seconds'][0]:8.1f} s, shuffled / estimate {self.overruns[-1]:.2f}")
+        return report["seconds"][0]
 
 
 def await_start(out, query):

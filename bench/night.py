@@ -44,18 +44,11 @@ Timing = collections.namedtuple("Timing", "seconds rows")
 def measure(options, record):
     with engine.opened(options) as system:
         nights = Nights(system, options, record)
-        ours = {}
-        if not options.no_calm:
-            ours["night"] = nights.time("night")
-        if options.kill and not options.no_calm:
-            absent = machine.choose(system, options, "worker")
-            absent.strike("kill")
-            smaller = nights.time("smaller")
-            absent.revive()
-        for victim in options.kill:
-            ours[victim] = nights.time(f"kill-{victim}", victim=victim)
-            if not options.no_calm:
-                record.ratio(f"time, {victim}'s machine killed / one smaller", ours[victim].seconds, smaller.seconds)
+        ours = alternate(nights, options) if options.kill else {"night": nights.time("night")}
+        if "smaller" in ours:
+            for victim in options.kill:
+                label = f"time, {victim}'s machine killed / one smaller"
+                record.ratio(label, ours[victim].seconds, ours["smaller"].seconds)
 
         victim = options.kill[0] if options.kill else None
         main = ours[victim or "night"]
@@ -64,6 +57,23 @@ def measure(options, record):
             record.ratio("time / unshared", main.seconds, nights.time("unshared", "--no-share", victim=victim).seconds)
         if not options.no_pairwise:
             compare_with_pairwise(nights, main, victim, options, record)
+
+
+def alternate(nights, options):
+    """Takes the kinds of night in turn, after a whole one that is not timed: JVMs gain speed for minutes."""
+    runs = collections.defaultdict(list)
+    if not options.no_calm:
+        nights.warm_up(options.queries)
+    for number in range(options.runs):
+        if not options.no_calm:
+            runs["night"].append(nights.time_once(f"night-{number}"))
+            absent = machine.choose(nights.system, options, "worker")
+            absent.strike("kill")
+            runs["smaller"].append(nights.time_once(f"smaller-{number}"))
+            absent.revive()
+        for victim in options.kill:
+            runs[victim].append(nights.time_once(f"kill-{victim}-{number}", victim=victim))
+    return {kind: Timing(*zip(*timings)) for kind, timings in runs.items()}
 
 
 def compare_with_pairwise(nights, ours, victim, options, record):
@@ -91,17 +101,17 @@ class Nights:
         if options.day_load:
             self.transfers = system.make_once(f"{data}-earlier", "query", f"SELECT * FROM transfers WHERE NOT {TODAY}")
 
-    def time(self, name, *words, victim=None, queries=None, runs=None):
+    def time(self, name, *words, runs=None, **how):
+        numbers = range(runs or self.options.runs)
+        return Timing(*zip(*(self.time_once(f"{name}-{number}", *words, **how) for number in numbers)))
+
+    def time_once(self, name, *words, victim=None, queries=None):
         folder = self.record.folder / f"batch-{queries or self.options.queries}"
         batch.write_batch(folder, queries or self.options.queries, self.options.seed)
         for option in ("parallel", "gateways"):
             if getattr(self.options, option):
                 words += (f"--{option}", getattr(self.options, option))
-        numbers = range(runs or self.options.runs)
-        return Timing(*zip(*(self._time_once(f"{name}-{number}", folder, words, victim) for number in numbers)))
-
-    def _time_once(self, name, folder, words, victim):
-        self._warm_up(words)
+        self.warm_up(self.options.warm_up, *words)
         version = self.system.run("load", f"transfers={self.transfers}")["version"]
         doomed = victim and machine.choose(self.system, self.options, victim)
         out = self.record.folder / name
@@ -137,12 +147,12 @@ class Nights:
         )
         return seconds, rows
 
-    def _warm_up(self, words):
+    def warm_up(self, queries, *words):
         """A cluster's first night, or its first after a fault, would otherwise pay alone for cold JVMs."""
         options = self.options
-        if options.warm_up and (options.machines or options.home or options.connect):
+        if queries and (options.machines or options.home or options.connect):
             with tempfile.TemporaryDirectory() as folder:
-                batch.write_batch(Path(folder, "batch"), options.warm_up, options.seed)
+                batch.write_batch(Path(folder, "batch"), queries, options.seed)
                 self.system.run("night", Path(folder, "batch"), "--out", Path(folder, "out"), *words)
 
     def _keep_loading(self, loads, ended):
