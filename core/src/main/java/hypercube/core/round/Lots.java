@@ -17,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** The work of a round that no attempt has yet taken, by the tiles that it needs. */
 final class Lots {
@@ -99,10 +100,31 @@ final class Lots {
     }
 
     /**
-     * Replaces an unattended lot by smaller ones that each fetch a part of its tiles, unless together they would
-     * fetch more than {@code extraRows} beyond it. Returns how many there are now.
+     * Replaces an unattended lot by smaller ones that each fetch a part of its tiles, and together at most
+     * {@code extraRows} beyond it. Returns how many there are now.
+     *
+     * <p>The finer the cut, the more often a tile is fetched. If a lot for each piece is too dear, neighbouring pieces
+     * stay together, in two lots for each of the {@code takers} or as many as can be afforded.
      */
-    int cut(Lot lot, long extraRows) {
+    int cut(Lot lot, long extraRows, int takers) {
+        Map<Cell, List<Parts>> pieces = waitingPieces(lot);
+        List<Cell> inOrder = List.copyOf(pieces.keySet());
+        for (int count = inOrder.size(); count > 1; count = count > 2 * takers ? 2 * takers : count / 2) {
+            List<List<Cell>> groups = divide(inOrder, count);
+            long rows = groups.stream()
+                    .mapToLong(group -> totals.rows().sum(union(group).tiles()))
+                    .sum();
+            if (rows - lot.rows() <= extraRows) {
+                lot.waiting.clear();
+                review(lot);
+                groups.forEach(group -> addPart(lot.cell, group, pieces));
+                return count;
+            }
+        }
+        return 1;
+    }
+
+    private Map<Cell, List<Parts>> waitingPieces(Lot lot) {
         Map<Cell, List<Parts>> waiting = new LinkedHashMap<>();
         lot.waiting.stream()
                 .sorted(Comparator.comparingInt(slice -> slice.parts().from()))
@@ -110,20 +132,26 @@ final class Lots {
                         slice -> join(waiting.computeIfAbsent(slice.cell(), cell -> new ArrayList<>()), slice.parts()));
         Map<Cell, List<Parts>> pieces = new LinkedHashMap<>();
         waiting.forEach((cell, parts) -> refine(cell).forEach(piece -> pieces.put(piece, parts)));
-        long rows = pieces.keySet().stream()
-                .mapToLong(piece -> totals.rows().sum(piece.tiles()))
-                .sum();
-        if (pieces.size() < 2 || rows - lot.rows() > extraRows) {
-            return 1;
+        return pieces;
+    }
+
+    private void addPart(int index, List<Cell> group, Map<Cell, List<Parts>> waiting) {
+        Lot part = add(index, union(group));
+        for (Cell piece : group) {
+            waiting.get(piece).forEach(parts -> part.waiting.add(new Slice(piece, parts, group.size() > 1)));
         }
-        lot.waiting.clear();
-        review(lot);
-        pieces.forEach((piece, parts) -> {
-            Lot part = add(lot.cell, piece);
-            parts.forEach(some -> part.waiting.add(new Slice(piece, some, false)));
-            review(part);
-        });
-        return pieces.size();
+        review(part);
+    }
+
+    private static List<List<Cell>> divide(List<Cell> pieces, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(at -> pieces.subList(at * pieces.size() / count, (at + 1) * pieces.size() / count))
+                .toList();
+    }
+
+    private static Cell union(List<Cell> pieces) {
+        return new Cell(
+                pieces.stream().flatMap(piece -> piece.regions().stream()).toList());
     }
 
     private static void join(List<Parts> runs, Parts next) {

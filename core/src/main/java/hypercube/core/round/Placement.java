@@ -293,7 +293,7 @@ public final class Placement {
     }
 
     private void cut(Lot lot, long extraRows) {
-        int pieces = lots.cut(lot, extraRows);
+        int pieces = lots.cut(lot, extraRows, workers.size());
         if (pieces > 1) {
             note("Cell %d is cut into %d parts".formatted(lot.cell, pieces));
         }
