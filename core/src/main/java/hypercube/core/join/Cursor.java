@@ -1,69 +1,84 @@
 package hypercube.core.join;
 
 import hypercube.core.tile.Column;
+import java.util.Arrays;
 
-/** Where the join stands in one atom: the rows that agree with each further key, and the row in hand. */
+/**
+ * The host's view of one scanned atom in a batch of tuples. A column is gathered for the whole batch when it is first
+ * read, since reading it tuple by tuple would miss the cache at each.
+ */
 public final class Cursor {
-    final Shape shape;
-    /** At {@code n}, the rows that agree on the first {@code n} keys. */
-    final long[] ranges;
-    /** The measures of the row in hand. */
-    final double[] values;
+    private final Tuples tuples;
+    private final Trie trie;
+    private final int[] rows;
+    private final Column[] gathered;
+    private final long[][] words;
+    private final boolean[][] nulls;
+    private boolean located;
+    /** Written so that the reads that fill the cache are not optimised away. */
+    int touched;
 
-    Index index;
-    int position;
-    private final int[] used;
-    private Column[] columns;
-    private int reads;
-
-    Cursor(Shape shape, int[] used) {
-        this.shape = shape;
-        this.used = used;
-        this.ranges = new long[shape.sortedKeys() + 1];
-        this.values = new double[shape.measures().size()];
+    Cursor(Tuples tuples, Trie trie, int columns) {
+        this.tuples = tuples;
+        this.trie = trie;
+        this.rows = new int[tuples.batch.capacity];
+        this.gathered = new Column[columns];
+        this.words = new long[columns][];
+        this.nulls = new boolean[columns][];
     }
 
-    void reset(Column[] rowColumns, Index rowIndex) {
-        columns = rowColumns;
-        index = rowIndex;
-        ranges[0] = rowIndex.all();
-    }
-
-    void release() {
-        columns = null;
-        index = null;
-    }
-
+    /** With a row for each tuple of the batch. */
     public Column column(int column) {
-        return columns[column];
+        Column known = gathered[column];
+        return known != null ? known : (gathered[column] = gather(column));
     }
 
+    /** That of the tuple in hand. */
     public int row() {
-        reads++;
-        return index.rows[position];
+        return tuples.current;
     }
 
-    /** Whether the host has lately read about as many rows as this, and so is likely to read those of the next batch. */
-    boolean isRead(int batchRows) {
-        boolean read = reads >= batchRows;
-        reads = 0;
-        return read;
-    }
-
-    /** Brings the values at a position into the cache. */
-    long touch(int at) {
-        int row = index.rows[at];
-        long sum = 0;
-        for (int ordinal : used) {
-            Column column = columns[ordinal];
-            boolean inHeap = column.heap() != null && column.length(row) > 0;
-            sum += inHeap ? column.heap()[column.offset(row)] : column.words()[row];
+    void reset() {
+        if (located) {
+            Arrays.fill(gathered, null);
+            located = false;
         }
-        return sum;
     }
 
-    /** The rows that agree on all the sorted keys. */
-    long matches() {
-        return ranges[ranges.length - 1];
+    private Column gather(int column) {
+        int size = tuples.batch.size;
+        if (!located) {
+            long[] ranges = tuples.batch.ranges(trie.atom);
+            for (int i = 0; i < size; i++) {
+                rows[i] = trie.index.rows[Index.from(ranges[i])];
+            }
+            located = true;
+        }
+        Column whole = trie.index.input.columns()[column];
+        long[] values = words[column] = words[column] == null ? new long[rows.length] : words[column];
+        for (int i = 0; i < size; i++) {
+            values[i] = whole.words()[rows[i]];
+        }
+        var some = new Column(values, whole.nulls() == null ? null : gatherNulls(column, whole), whole.heap());
+        if (some.heap() != null && some.heap().length > 0) {
+            touch(some, size);
+        }
+        return some;
+    }
+
+    private boolean[] gatherNulls(int column, Column whole) {
+        boolean[] flags = nulls[column] = nulls[column] == null ? new boolean[rows.length] : nulls[column];
+        for (int i = 0; i < tuples.batch.size; i++) {
+            flags[i] = whole.nulls()[rows[i]];
+        }
+        return flags;
+    }
+
+    private void touch(Column column, int size) {
+        int sum = 0;
+        for (int i = 0; i < size; i++) {
+            sum += column.heap()[Math.min(column.offset(i), column.heap().length - 1)];
+        }
+        touched = sum;
     }
 }

@@ -2,55 +2,57 @@ package hypercube.core.join;
 
 import hypercube.core.query.Bounds;
 import hypercube.core.query.Query;
-import hypercube.core.tile.Hash;
+import hypercube.core.tile.Cores;
+import hypercube.core.tile.Rows;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /**
- * One atom's rows in one region, as a trie laid flat. The rows are sorted by their keys, so those that agree with what
+ * One atom's rows in one region, as a trie laid flat. The rows are ordered by their keys, so those that agree with what
  * is bound so far are a range, and binding one more key narrows it. A hash table finds the ranges of the first key.
  *
- * <p>Keys are held scrambled, which keeps them distinct and makes them uniform. Measures are held as doubles that sort
- * as longs. A range is packed in a word, and 0 is the empty one.
+ * <p>A range is packed in a word, and 0 is the empty one.
  */
 public final class Index {
+    /** So few rows are sooner tested than sorted by a measure and searched. */
+    static final int SHORT_RUN = 8;
+
     /** A row's position, and its part of the hash table when a key has two rows. */
     private static final int OVERHEAD_BYTES = 20;
 
-    private static final int SHORT_RANGE = 8;
-
+    final Rows input;
     final long[][] lanes;
-    /** For each position, its row among those that the index was built from. */
+    /** For each position, its row in the input. */
     final int[] rows;
 
+    final KeyTable firstKeys;
+
+    private final Shape shape;
+    private final int[] partitionStarts;
     private final long[] weightsBefore;
-    private final int[] classStarts;
-    /** Pairs of a first key and its range, each near where its high bits say. */
-    private final long[] table;
 
-    private final int capacity;
-
-    Index(long[][] lanes, int[] rows, long[] weightsBefore, int[] classStarts, int sortedKeys) {
-        this.lanes = lanes;
-        this.rows = rows;
-        this.weightsBefore = weightsBefore;
-        this.classStarts = classStarts;
-        long[] keys = sortedKeys == 0 ? new long[0] : lanes[0];
-        int distinct = 0;
-        for (int at = 0; at < keys.length; at++) {
-            distinct += at == 0 || keys[at] != keys[at - 1] ? 1 : 0;
+    /** Indexes those of the rows that serve the atom, by radix: each partition fits the cache, and is ordered there. */
+    Index(Rows input, int atom, Shape shape) {
+        var partitions = new Partitions(input, atom, shape);
+        this.input = input;
+        this.shape = shape;
+        this.lanes = partitions.lanes;
+        this.rows = partitions.rows;
+        this.partitionStarts = partitions.starts;
+        var distinct = new AtomicInteger();
+        if (shape.sortedLanes() > 0) {
+            Cores.stretches(partitionStarts.length - 1, rows.length, (first, last) -> {
+                var sorter = new PartitionSorter(shape, lanes, rows);
+                for (int partition = first; partition < last; partition++) {
+                    distinct.addAndGet(sorter.sort(partitionStarts[partition], partitionStarts[partition + 1]));
+                }
+            });
         }
-        capacity = 2 * distinct + 1;
-        table = new long[2 * capacity];
-        for (int from = 0, to = 0; from < keys.length; from = to) {
-            while (to < keys.length && keys[to] == keys[from]) {
-                to++;
-            }
-            int at = home(keys[from]);
-            while (table[at + 1] != 0) {
-                at = at + 2 == table.length ? 0 : at + 2;
-            }
-            table[at] = keys[from];
-            table[at + 1] = range(from, to);
+        this.firstKeys = shape.sortedKeys() == 0 ? null : new KeyTable(lanes[0], partitionStarts, distinct.get());
+        this.weightsBefore = input.weights() == null ? null : new long[rows.length + 1];
+        if (weightsBefore != null) {
+            Arrays.setAll(weightsBefore, at -> at == 0 ? 0 : weightsBefore[at - 1] + input.weight(rows[at - 1]));
         }
     }
 
@@ -69,12 +71,20 @@ public final class Index {
         return from < to ? (long) from << 32 | to : 0;
     }
 
+    static long single(int position) {
+        return position * 0x1_0000_0001L + 1;
+    }
+
     static int from(long range) {
         return (int) (range >>> 32);
     }
 
     static int to(long range) {
         return (int) range;
+    }
+
+    static int length(long range) {
+        return to(range) - from(range);
     }
 
     static long sortable(double value) {
@@ -90,71 +100,32 @@ public final class Index {
         return range(0, rows.length);
     }
 
+    /** Rows that nothing divides are all in the last part. */
     long of(Parts parts) {
-        return range(classStarts[parts.from()], classStarts[parts.to()]);
+        int partitions = partitionStarts.length - 1;
+        return range(
+                partitionStarts[parts.from() * partitions / Parts.COUNT],
+                partitionStarts[parts.to() * partitions / Parts.COUNT]);
     }
 
     /** How many rows a range stands for. */
     long weight(long range) {
-        return weightsBefore == null ? to(range) - from(range) : weightsBefore[to(range)] - weightsBefore[from(range)];
+        return weightsBefore == null ? length(range) : weightsBefore[to(range)] - weightsBefore[from(range)];
     }
 
-    int home(long key) {
-        return 2 * Hash.range(key ^ Long.MIN_VALUE, capacity);
-    }
-
-    /** Reads a key's place in the table and decides nothing by it, so that many such reads can be under way at once. */
-    long touch(long key) {
-        return table[home(key)];
-    }
-
-    /** The rows with this first key. */
-    long lookUp(long key) {
-        int at = home(key);
-        while (table[at] != key && table[at + 1] != 0) {
-            at = at + 2 == table.length ? 0 : at + 2;
+    /** A lane's word at the start of each range. */
+    void gather(int lane, long[] ranges, int count, long[] words) {
+        if (lane < lanes.length) {
+            long[] held = lanes[lane];
+            for (int i = 0; i < count; i++) {
+                words[i] = held[from(ranges[i])];
+            }
+            return;
         }
-        return table[at + 1];
-    }
-
-    /** The rows of a range whose key at this level is the given one. */
-    long narrow(int level, long range, long key) {
-        if (level == 0) {
-            return lookUp(key);
+        long[] column = input.words(shape.lanes().get(lane).column());
+        for (int i = 0; i < count; i++) {
+            words[i] = column[rows[from(ranges[i])]];
         }
-        long[] keys = lanes[level];
-        int from = seek(keys, from(range), to(range), key);
-        return from < to(range) && keys[from] == key ? range(from, endOfRun(keys, from, to(range))) : 0;
-    }
-
-    /** The first position in a sorted stretch whose word is at least this one. */
-    static int seek(long[] words, int from, int to, long word) {
-        int low = from;
-        int length = to - from;
-        for (; length > SHORT_RANGE; length -= length / 2) {
-            low += words[low + length / 2 - 1] < word ? length / 2 : 0;
-        }
-        int end = low + length;
-        while (low < end && words[low] < word) {
-            low++;
-        }
-        return low;
-    }
-
-    /** The same, where the answer is likely to be near {@code from}. */
-    static int gallop(long[] words, int from, int to, long word) {
-        int low = from;
-        int step = SHORT_RANGE;
-        for (; step < to - low && words[low + step] < word; step *= 2) {
-            low += step;
-        }
-        return seek(words, low, low + Math.min(step, to - low), word);
-    }
-
-    static int endOfRun(long[] words, int from, int to) {
-        if (from + 1 == to || words[from + 1] != words[from]) {
-            return from + 1;
-        }
-        return words[from] == Long.MAX_VALUE ? to : gallop(words, from, to, words[from] + 1);
+        shape.lanes().get(lane).encode(words, count);
     }
 }

@@ -1,97 +1,139 @@
 package hypercube.core.join;
 
+import java.util.Arrays;
+
 /**
  * Binds one variable, in three verbs. <b>Count</b> the rows that each of its atoms has left; let the atom with the
  * fewest <b>propose</b> its values; and <b>intersect</b> each with the other atoms. The work is thus bounded by the
  * smallest side, which is what makes the join worst-case optimal.
+ *
+ * <p>Only atoms that something has narrowed take part. The others are {@link Probe probed} afterwards.
  */
 final class IntersectLoop implements Loop {
-    private final Cursor[] cursors;
-    /** Which of each atom's keys the variable is. */
-    private final int[] levels;
-    /** Values come in order, so each atom's search goes on from where its last one ended. */
+    private final Batch outer;
+    private final Batch batch;
+    private final Reading[] sides;
+    private final long[][] keys;
+    private final long[][] given;
+    private final long[][] found;
+    /** Values come in order, so each side's search goes on from where its last one ended. */
     private final int[] positions;
 
     private final int[] ends;
-    private final long[] previous;
     private final Sieve sieve = new Sieve();
+    private int parent;
     private int proposer;
+    /** Written so that the reads that fill the cache are not optimised away. */
+    long touched;
 
-    IntersectLoop(Cursor[] cursors, int[] levels) {
-        this.cursors = cursors;
-        this.levels = levels;
-        this.positions = new int[cursors.length];
-        this.ends = new int[cursors.length];
-        this.previous = new long[cursors.length];
+    /** @param sides the variable in each atom */
+    IntersectLoop(Batch outer, Batch batch, Reading[] sides) {
+        this.outer = outer;
+        this.batch = batch;
+        this.sides = sides;
+        this.keys = new long[sides.length][];
+        this.given = new long[sides.length][];
+        this.found = new long[sides.length][];
+        this.positions = new int[sides.length];
+        this.ends = new int[sides.length];
     }
 
     @Override
     public void open() {
-        int fewest = -1;
-        int runnerUp = -1;
-        for (int i = 0; i < cursors.length; i++) {
-            long range = cursors[i].ranges[levels[i]];
-            positions[i] = Index.from(range);
-            ends[i] = Index.to(range);
-            if (fewest < 0 || count(i) < count(fewest)) {
-                runnerUp = fewest;
-                fewest = i;
-            } else if (runnerUp < 0 || count(i) < count(runnerUp)) {
-                runnerUp = i;
-            }
+        for (int side = 0; side < sides.length; side++) {
+            keys[side] = sides[side].trie().index.lanes[sides[side].lane()];
+            given[side] = outer.ranges(sides[side].trie().atom);
+            touch(keys[side], given[side]);
         }
-        // When a second atom has not many more, running its values past those of the first beats any search.
-        // The sieve takes whichever of the two the outer loops change less often, and then often has it already.
-        int sifted = cursors[runnerUp].ranges[levels[runnerUp]] == previous[runnerUp] ? runnerUp : fewest;
-        int other = sifted == fewest ? runnerUp : fewest;
-        previous[runnerUp] = cursors[runnerUp].ranges[levels[runnerUp]];
-        previous[fewest] = cursors[fewest].ranges[levels[fewest]];
-        proposer = sieve.fill(keys(sifted), positions[sifted], ends[sifted], count(other)) ? other : fewest;
+        parent = 0;
+        count();
+    }
+
+    @Override
+    public boolean next() {
+        if (parent == outer.size) {
+            return false;
+        }
+        batch.clear();
+        for (int side = 0; side < sides.length; side++) {
+            found[side] = batch.blank(sides[side].trie().atom);
+        }
+        while (propose() && ++parent < outer.size) {
+            count();
+        }
+        return true;
     }
 
     @Override
     public void forget() {
         sieve.clear();
+        Arrays.fill(keys, null);
     }
 
-    @Override
-    public boolean next() {
-        long[] proposals = keys(proposer);
-        int end = ends[proposer];
-        for (int at = positions[proposer], next; (at = sieve.next(proposals, at, end)) < end; at = next) {
-            next = Index.endOfRun(proposals, at, end);
-            if (intersect(proposals[at])) {
-                cursors[proposer].ranges[levels[proposer] + 1] = Index.range(at, next);
-                positions[proposer] = next;
-                return true;
+    private void touch(long[] words, long[] ranges) {
+        long sum = 0;
+        for (int i = 0; i < outer.size; i++) {
+            int from = Index.from(ranges[i]);
+            int last = Index.to(ranges[i]) - 1;
+            sum += words[from] + words[from + last >>> 1] + words[last];
+        }
+        touched = sum;
+    }
+
+    private void count() {
+        int fewest = 0;
+        int runnerUp = 0;
+        for (int side = 0; side < sides.length; side++) {
+            positions[side] = Index.from(given[side][parent]);
+            ends[side] = Index.to(given[side][parent]);
+            if (left(side) < left(fewest)) {
+                runnerUp = fewest;
+                fewest = side;
+            } else if (runnerUp == fewest || left(side) < left(runnerUp)) {
+                runnerUp = side;
             }
         }
-        return false;
+        // When a second atom has not many more, running its values past those of the first beats any search.
+        // The sieve takes whichever of the two the outer loops change less often, and then often has it already.
+        int sifted = parent > 0 && given[runnerUp][parent] == given[runnerUp][parent - 1] ? runnerUp : fewest;
+        int other = fewest + runnerUp - sifted;
+        proposer = sides.length > 1 && sieve.fill(keys[sifted], positions[sifted], ends[sifted], left(other))
+                ? other
+                : fewest;
     }
 
-    private int count(int i) {
-        return ends[i] - positions[i];
+    private int left(int side) {
+        return ends[side] - positions[side];
     }
 
-    private long[] keys(int i) {
-        return cursors[i].index.lanes[levels[i]];
-    }
-
-    private boolean intersect(long value) {
-        for (int i = 0; i < cursors.length; i++) {
-            if (i != proposer && (cursors[i].ranges[levels[i] + 1] = find(i, value)) == 0) {
+    /** Returns false if the batch filled up first. */
+    private boolean propose() {
+        long[] proposals = keys[proposer];
+        int end = ends[proposer];
+        for (int at = positions[proposer], next; (at = sieve.next(proposals, at, end)) < end; at = next) {
+            if (batch.size == batch.capacity) {
+                positions[proposer] = at;
                 return false;
+            }
+            next = Sorted.endOfRun(proposals, at, end);
+            if (intersect(proposals[at])) {
+                found[proposer][batch.size] = Index.range(at, next);
+                batch.parents[batch.size++] = parent;
             }
         }
         return true;
     }
 
-    private long find(int i, long value) {
-        if (levels[i] == 0) {
-            return cursors[i].index.lookUp(value);
+    private boolean intersect(long value) {
+        for (int side = 0; side < sides.length; side++) {
+            if (side != proposer) {
+                int at = positions[side] = Sorted.gallop(keys[side], positions[side], ends[side], value);
+                if (at == ends[side] || keys[side][at] != value) {
+                    return false;
+                }
+                found[side][batch.size] = Index.range(at, Sorted.endOfRun(keys[side], at, ends[side]));
+            }
         }
-        long[] keys = keys(i);
-        int at = positions[i] = Index.gallop(keys, positions[i], ends[i], value);
-        return at < ends[i] && keys[at] == value ? Index.range(at, Index.endOfRun(keys, at, ends[i])) : 0;
+        return true;
     }
 }

@@ -5,17 +5,18 @@ import java.io.Serializable;
 import java.util.List;
 
 /**
- * The nested loops of a cell's join. The first is a scan, and slices divide its rows. An atom that is never scanned is
- * only counted.
+ * The nested loops of a cell's join, and the lookups between them. The first is a scan, and slices divide its rows. An
+ * atom that is never scanned is only counted.
  *
- * @param grouped whether the first atom's rows are taken in the order of the first variable that it binds, so that
- *     neighbours look the same key up. Slices then divide that variable's values, so it must have no heavy one.
+ * @param keyed whether the first atom's rows are divided by the first variable that it binds, so that neighbours look
+ *     up neighbouring keys. That variable must have no heavy value.
+ * @param seldomRead the atoms of which so few rows are taken that their indexes had better not copy them
  */
-public record JoinOrder(List<Step> steps, boolean grouped) implements Serializable {
+public record JoinOrder(List<Step> steps, boolean keyed, long seldomRead) implements Serializable {
     public sealed interface Step extends Serializable {}
 
-    /** Binds a variable to each value that all its atoms have, given what is bound so far. */
-    public record Intersect(int variable) implements Step {}
+    /** Binds a variable to each value that all these atoms have, given what is bound so far. Each has been narrowed. */
+    public record Intersect(int variable, long atoms) implements Step {}
 
     /**
      * Takes each row of an atom that agrees with what is bound so far, and binds the atom's other variables from it.
@@ -23,4 +24,7 @@ public record JoinOrder(List<Step> steps, boolean grouped) implements Serializab
      * @param seek a measure to sort those rows by, so that its bounds pick a range of them; or null
      */
     public record Scan(int atom, List<Integer> binds, Measure seek) implements Step {}
+
+    /** Looks a bound variable up in an atom. It must come before any loop over that atom. */
+    public record Narrow(int atom, int variable) implements Step {}
 }

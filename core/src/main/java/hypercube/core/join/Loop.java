@@ -1,11 +1,11 @@
 package hypercube.core.join;
 
-/** One of the join's nested loops, made resumable so that output can stream. */
+/** One of the join's nested loops. It extends a whole batch of the outer loop's tuples, and is resumable. */
 sealed interface Loop permits IntersectLoop, ScanLoop {
-    /** Starts afresh, under what the outer loops have bound. */
+    /** Starts afresh, on a new outer batch. */
     void open();
 
-    /** Moves to the next binding and narrows the cursors to it; false when there is none. */
+    /** Refills its own batch, perhaps with nothing; false when the outer batch has no more to give. */
     boolean next();
 
     /** Drops what it remembers of the region. */

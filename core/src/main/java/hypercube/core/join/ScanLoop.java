@@ -3,192 +3,160 @@ package hypercube.core.join;
 import hypercube.core.query.Bound;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 
-/**
- * Takes an atom's matching rows one by one: those that pass its bounds, that the other atoms have keys for, and that
- * pass its conditions. Lookups miss the cache, so they are made for a batch of rows at a time and overlap.
- */
+/** Extends each tuple by each of an atom's matching rows that is within its bounds. */
 final class ScanLoop implements Loop {
-    private static final int WORTH_TOUCHING = 16;
-    private static final int TOUCHED_MATCHES = 4;
     /** A bound between one of this atom's measures and a measure of an atom that is scanned before it. */
-    record Limit(Bound bound, boolean upper, int measure, Cursor other, int otherMeasure) {}
+    record Limit(Bound bound, boolean upper, Reading other) {}
 
-    /** Another atom, to be narrowed at one of its keys by one of this atom's. */
-    record Probe(int key, Cursor other, int level) {}
+    /** For each outer tuple, the words that one of this atom's measures may have. */
+    static final class Window {
+        private final Reading measure;
+        private final List<Limit> limits;
+        private final long[] lows;
+        /** Just past the greatest. */
+        private final long[] highs;
 
-    private final Cursor cursor;
-    private final Limit[] limits;
-    private final Probe[] lookups;
-    private final Probe[] narrowings;
-    private final BooleanSupplier[] conditions;
-    private final int firstMeasure;
-    private final long[] lows;
-    private final long[] highs;
-    private final int[] batch;
-    /** By lookup and position in the batch. */
-    private final long[][] found;
+        Window(Reading measure, List<Limit> limits, int capacity) {
+            this.measure = measure;
+            this.limits = limits;
+            this.lows = new long[capacity];
+            this.highs = new long[capacity];
+        }
 
-    private int position;
-    private int end;
-    private int taken;
-    private int filled;
-    /** Written so that the reads that fill the cache are not optimised away. */
-    long touched;
+        private void open(Batch outer, long[] others) {
+            Arrays.fill(lows, 0, outer.size, Long.MIN_VALUE);
+            Arrays.fill(highs, 0, outer.size, Long.MAX_VALUE);
+            for (Limit limit : limits) {
+                limit.other.gather(outer, others);
+                if (limit.upper) {
+                    lower(limit.bound, others, outer.size);
+                } else {
+                    raise(limit.bound, others, outer.size);
+                }
+            }
+        }
 
-    ScanLoop(Cursor cursor, List<Limit> limits, List<Probe> probes, List<BooleanSupplier> conditions, int batchRows) {
-        this.cursor = cursor;
-        this.limits = limits.toArray(Limit[]::new);
-        this.lookups = probes.stream().filter(probe -> probe.level == 0).toArray(Probe[]::new);
-        this.narrowings = probes.stream().filter(probe -> probe.level > 0).toArray(Probe[]::new);
-        this.conditions = conditions.toArray(BooleanSupplier[]::new);
-        this.firstMeasure = cursor.shape.keys().size();
-        this.lows = new long[cursor.values.length];
-        this.highs = new long[cursor.values.length];
-        this.batch = new int[batchRows];
-        this.found = new long[lookups.length][batchRows];
+        private void lower(Bound bound, long[] others, int count) {
+            for (int i = 0; i < count; i++) {
+                long high = Index.sortable(bound.ceiling(Index.value(others[i]))) + 1;
+                highs[i] += high - highs[i] & -Sorted.less(high, highs[i]);
+            }
+        }
+
+        private void raise(Bound bound, long[] others, int count) {
+            for (int i = 0; i < count; i++) {
+                long low = Index.sortable(bound.floor(Index.value(others[i])));
+                lows[i] += low - lows[i] & -Sorted.less(lows[i], low);
+            }
+        }
+
+        private boolean isLimited(boolean upper) {
+            return limits.stream().anyMatch(limit -> limit.upper == upper);
+        }
+
+        private void apply(Batch batch, long[] words) {
+            measure.gather(batch, words);
+            int count = 0;
+            for (int i = 0; i < batch.size; i++) {
+                int parent = batch.parents[i];
+                batch.passed[count] = i;
+                count += Sorted.less(words[i], highs[parent]) & ~Sorted.less(words[i], lows[parent]);
+            }
+            batch.keep(count);
+        }
+    }
+
+    private final Batch outer;
+    private final Batch batch;
+    private final Trie trie;
+    private final Window[] windows;
+    private final boolean seeksLow;
+    private final boolean seeksHigh;
+    private final Bisection bisection;
+    /** For each outer tuple, the rows that are still to be taken. */
+    private final long[] waiting;
+
+    private final long[] words;
+    private int parent;
+
+    /** @param windows that of the measure to seek by comes first */
+    ScanLoop(Batch outer, Batch batch, Trie trie, List<Window> windows) {
+        this.outer = outer;
+        this.batch = batch;
+        this.trie = trie;
+        this.windows = windows.toArray(Window[]::new);
+        this.seeksLow = trie.shape.seeks() && windows.get(0).isLimited(false);
+        this.seeksHigh = trie.shape.seeks() && windows.get(0).isLimited(true);
+        this.bisection = new Bisection(outer.capacity);
+        this.waiting = new long[outer.capacity];
+        this.words = new long[batch.capacity];
     }
 
     @Override
     public void open() {
-        position = Index.from(cursor.matches());
-        end = Index.to(cursor.matches());
-        taken = filled = 0;
-        Arrays.fill(lows, Long.MIN_VALUE);
-        Arrays.fill(highs, Long.MAX_VALUE - 1);
-        for (Limit limit : limits) {
-            double other = limit.other.values[limit.otherMeasure];
-            if (limit.upper) {
-                highs[limit.measure] = Math.min(highs[limit.measure], Index.sortable(limit.bound.ceiling(other)));
-            } else {
-                lows[limit.measure] = Math.max(lows[limit.measure], Index.sortable(limit.bound.floor(other)));
-            }
+        parent = 0;
+        System.arraycopy(outer.ranges(trie.atom), 0, waiting, 0, outer.size);
+        for (Window window : windows) {
+            window.open(outer, words);
         }
-        if (cursor.shape.seeks()) {
-            long[] sorted = cursor.index.lanes[firstMeasure];
-            position = Index.seek(sorted, position, end, lows[0]);
-            end = Index.gallop(sorted, position, end, highs[0] + 1);
+        if (trie.shape.seeks()) {
+            seek(trie.index.lanes[trie.shape.sortedKeys()], windows[0], outer.size);
         }
     }
 
     @Override
     public boolean next() {
-        while (true) {
-            while (taken < filled) {
-                if (accept(taken++)) {
-                    return true;
-                }
-            }
-            if (position >= end) {
-                return false;
-            }
-            fill();
+        if (parent == outer.size) {
+            return false;
         }
-    }
-
-    private void fill() {
-        long[][] lanes = cursor.index.lanes;
-        int count = Math.min(batch.length, end - position);
-        for (int i = 0; i < count; i++) {
-            batch[i] = position++;
-        }
-        for (int measure = cursor.shape.seeks() ? 1 : 0; measure < lows.length && limits.length > 0; measure++) {
-            count = keepBetween(lanes[firstMeasure + measure], lows[measure], highs[measure], count);
-        }
-        for (int lookup = 0; lookup < lookups.length && count > 0; lookup++) {
-            count = keepFound(lookup, lanes[lookups[lookup].key], count);
-        }
-        for (int lookup = 0; lookup < lookups.length && count > 1; lookup++) {
-            Index other = lookups[lookup].other.index;
-            for (int lane = 1; lane < Math.min(3, other.lanes.length); lane++) {
-                touch(other.lanes[lane], found[lookup], count);
-            }
-        }
-        if (count >= WORTH_TOUCHING) {
-            touchValues(count);
-        }
-        taken = 0;
-        filled = count;
-    }
-
-    /** Where most rows reach the output, reading their values one tuple at a time would miss the cache at each. */
-    private void touchValues(int count) {
-        long sum = 0;
-        for (int i = cursor.isRead(count) ? 0 : count; i < count; i++) {
-            sum += cursor.touch(batch[i]);
-        }
-        for (int lookup = 0; lookup < lookups.length; lookup++) {
-            Cursor other = lookups[lookup].other;
-            for (int i = other.shape.sortedKeys() == 1 && other.isRead(count) ? 0 : count; i < count; i++) {
-                int from = Index.from(found[lookup][i]);
-                for (int at = from, to = Math.min(Index.to(found[lookup][i]), from + TOUCHED_MATCHES); at < to; at++) {
-                    sum += other.touch(at);
-                }
-            }
-        }
-        touched = sum;
-    }
-
-    private int keepBetween(long[] values, long low, long high, int count) {
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-            long value = values[batch[kept] = batch[i]];
-            kept += value >= low & value <= high ? 1 : 0;
-        }
-        return kept;
-    }
-
-    private int keepFound(int lookup, long[] keys, int count) {
-        Index other = lookups[lookup].other.index;
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += other.touch(keys[batch[i]]);
-        }
-        touched = sum;
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-            long range = other.lookUp(keys[batch[i]]);
-            for (int earlier = 0; earlier < lookup; earlier++) {
-                found[earlier][kept] = found[earlier][i];
-            }
-            found[lookup][kept] = range;
-            batch[kept] = batch[i];
-            kept += range != 0 ? 1 : 0;
-        }
-        return kept;
-    }
-
-    private void touch(long[] lane, long[] ranges, int count) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += lane[Index.from(ranges[i])] + lane[Index.to(ranges[i]) - 1];
-        }
-        touched = sum;
-    }
-
-    private boolean accept(int i) {
-        int at = cursor.position = batch[i];
-        long[][] lanes = cursor.index.lanes;
-        for (int lookup = 0; lookup < lookups.length; lookup++) {
-            lookups[lookup].other.ranges[1] = found[lookup][i];
-        }
-        for (Probe probe : narrowings) {
-            Cursor other = probe.other;
-            long range = other.index.narrow(probe.level, other.ranges[probe.level], lanes[probe.key][at]);
-            if (range == 0) {
-                return false;
-            }
-            other.ranges[probe.level + 1] = range;
-        }
-        for (int measure = 0; measure < lows.length; measure++) {
-            cursor.values[measure] = Index.value(lanes[firstMeasure + measure][at]);
-        }
-        for (BooleanSupplier condition : conditions) {
-            if (!condition.getAsBoolean()) {
-                return false;
-            }
+        batch.clear();
+        batch.size = take(batch.blank(trie.atom), batch.parents);
+        for (Window window : windows) {
+            window.apply(batch, words);
         }
         return true;
+    }
+
+    /** What is left of a long run may count as short, and is then taken whole like any other. */
+    private void seek(long[] sorted, Window window, int count) {
+        if (seeksLow) {
+            long[] firsts = bisection.seek(sorted, waiting, window.lows, count, Index.SHORT_RUN);
+            for (int i = 0; i < count; i++) {
+                waiting[i] = firsts[i] & ~0xFFFF_FFFFL | Index.to(waiting[i]);
+            }
+        }
+        if (seeksHigh) {
+            long[] lasts = bisection.seek(sorted, waiting, window.highs, count, Index.SHORT_RUN);
+            for (int i = 0; i < count; i++) {
+                waiting[i] = waiting[i] & ~0xFFFF_FFFFL | Index.to(lasts[i]);
+            }
+        }
+    }
+
+    private int take(long[] taken, int[] parents) {
+        int size = 0;
+        int at = parent;
+        for (; at < outer.size; at++) {
+            int from = Index.from(waiting[at]);
+            int length = Index.length(waiting[at]);
+            int count = Math.min(length, batch.capacity - size);
+            // Most ranges are short, and then take one turn whatever their length.
+            int done = 0;
+            do {
+                for (int i = 0; i < Batch.SPARE; i++) {
+                    taken[size + done + i] = Index.single(from + done + i);
+                    parents[size + done + i] = at;
+                }
+                done += Batch.SPARE;
+            } while (done < count);
+            size += count;
+            if (count < length) {
+                waiting[at] += (long) count << 32;
+                break;
+            }
+        }
+        parent = at;
+        return size;
     }
 }

@@ -1,48 +1,56 @@
 package hypercube.core.join;
 
 import hypercube.core.query.Measure;
-import java.util.ArrayList;
+import hypercube.core.tile.Hash;
 import java.util.List;
 
 /**
  * What an {@link Index} holds, as lanes of words. Atoms with the same shape and the same rows share one.
  *
- * @param keys the columns of the atom's variables, in the order that they are bound
- * @param sortedKeys how many of them are bound before the atom is scanned; the rows are sorted by these
- * @param seeks whether the rows are then sorted by the first measure
- * @param classes for the first atom, the columns whose hash divides its rows into {@link Parts}; otherwise null
- * @param grouped whether, in place of that, the first key divides and orders them
+ * @param lanes the atom's keys and measures. Those that order the rows come first.
+ * @param sortedKeys how many keys order the rows
+ * @param seeks whether the next lane, a measure, then orders those runs that are not {@link Index#SHORT_RUN short}
+ * @param copied how many of the lanes the index holds; the others are read from the rows when they are wanted
+ * @param classes the columns whose hash divides the rows into {@link Parts}, unless the first lane does
  */
-record Shape(
-        List<Integer> keys,
-        int sortedKeys,
-        List<Sized> measures,
-        boolean seeks,
-        List<Integer> classes,
-        boolean grouped) {
-    record Sized(int column, boolean floating) {
-        static Sized of(Measure measure) {
-            return new Sized(measure.column(), measure.floating());
+record Shape(List<Lane> lanes, int sortedKeys, boolean seeks, int copied, List<Integer> classes) {
+    enum Kind {
+        KEY,
+        INTEGER,
+        FLOATING
+    }
+
+    /** Keys are held scrambled, which keeps them distinct and makes them uniform; measures as doubles that sort as longs. */
+    record Lane(int column, Kind kind) {
+        static Lane key(int column) {
+            return new Lane(column, Kind.KEY);
+        }
+
+        static Lane of(Measure measure) {
+            return new Lane(measure.column(), measure.floating() ? Kind.FLOATING : Kind.INTEGER);
+        }
+
+        /** Turns the column's words into the lane's. */
+        void encode(long[] words, int count) {
+            if (kind == Kind.KEY) {
+                for (int i = 0; i < count; i++) {
+                    words[i] = Hash.index(words[i]);
+                }
+            } else {
+                boolean floating = kind == Kind.FLOATING;
+                for (int i = 0; i < count; i++) {
+                    words[i] = Index.sortable(floating ? Double.longBitsToDouble(words[i]) : words[i]);
+                }
+            }
         }
     }
 
+    int sortedLanes() {
+        return sortedKeys + (seeks ? 1 : 0);
+    }
+
+    /** Whether the rows are in partitions by the first key. */
     boolean isKeyed() {
-        return grouped || sortedKeys > 0;
-    }
-
-    int lanes() {
-        return keys.size() + measures.size();
-    }
-
-    /** The lanes that order the rows, most significant first. */
-    int[] sortedLanes() {
-        List<Integer> lanes = new ArrayList<>();
-        for (int lane = 0; lane < (grouped ? 1 : sortedKeys); lane++) {
-            lanes.add(lane);
-        }
-        if (seeks) {
-            lanes.add(keys.size());
-        }
-        return lanes.stream().mapToInt(lane -> lane).toArray();
+        return classes.isEmpty() && !lanes.isEmpty() && lanes.get(0).kind == Kind.KEY;
     }
 }

@@ -32,7 +32,10 @@ final class Notes {
     List<String> all(JoinOrder order) {
         savings();
         IntStream.range(0, shares.shares().length).forEach(this::heavyValues);
-        notes.add(order.steps().stream().map(this::describe).collect(Collectors.joining(", ", "Each cell ", ".")));
+        notes.add(order.steps().stream()
+                .filter(step -> !(step instanceof JoinOrder.Narrow))
+                .map(this::describe)
+                .collect(Collectors.joining(", ", "Each cell ", ".")));
         advice();
         return notes;
     }

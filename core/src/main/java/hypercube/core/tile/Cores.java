@@ -7,8 +7,19 @@ import java.util.stream.IntStream;
 public final class Cores {
     private static final int WORTH_SPREADING_ROWS = 200_000;
     private static final boolean SEVERAL = Runtime.getRuntime().availableProcessors() > 1;
+    private static final int STRETCHES = 4 * Runtime.getRuntime().availableProcessors();
+
+    /** Work on consecutive pieces, which can share their scratch space. */
+    public interface Stretch {
+        void run(int from, int to);
+    }
 
     private Cores() {}
+
+    public static void stretches(int pieces, long rows, Stretch work) {
+        int count = SEVERAL && rows >= WORTH_SPREADING_ROWS ? Math.min(pieces, STRETCHES) : 1;
+        each(count, rows, at -> work.run(at * pieces / count, (at + 1) * pieces / count));
+    }
 
     public static void each(int pieces, long rows, IntConsumer work) {
         if (SEVERAL && rows >= WORTH_SPREADING_ROWS) {

@@ -1,0 +1,97 @@
+package hypercube.core.join;
+
+import hypercube.core.tile.Cores;
+import hypercube.core.tile.Hash;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** A hash table from each scrambled key of a lane to its run of rows. */
+final class KeyTable {
+    /** Pairs of a key and its range, each near where the key's high bits say. */
+    private final long[] table;
+
+    private final int capacity;
+
+    /**
+     * @param starts of partitions by the keys' high bits. Each fills its own section of the table, which fits the cache.
+     */
+    KeyTable(long[] keys, int[] starts, int distinct) {
+        int partitions = starts.length - 1;
+        int section = 2 * distinct / partitions + 1;
+        capacity = section * partitions;
+        table = new long[2 * capacity];
+        Queue<Long> overflow = new ConcurrentLinkedQueue<>();
+        Cores.stretches(partitions, keys.length, (first, last) -> {
+            int[] runs = new int[0];
+            for (int partition = first; partition < last; partition++) {
+                int rows = starts[partition + 1] - starts[partition];
+                runs = runs.length > rows ? runs : new int[rows + rows / 4 + 1];
+                int count = findRuns(keys, starts[partition], starts[partition + 1], runs);
+                fill(keys, runs, count, 2 * section * partition, 2 * section * (partition + 1), overflow);
+            }
+        });
+        for (long range : overflow) {
+            put(find(keys[Index.from(range)]), keys[Index.from(range)], range);
+        }
+    }
+
+    /** The range of each key, or the empty one. */
+    void lookUp(long[] keys, int count, long[] ranges) {
+        // These reads decide nothing, so many are under way at once. The searches then find their places in the cache.
+        for (int i = 0; i < count; i++) {
+            ranges[i] = table[home(keys[i]) + 1];
+        }
+        for (int i = 0; i < count; i++) {
+            ranges[i] = table[find(keys[i]) + 1];
+        }
+    }
+
+    private static int findRuns(long[] keys, int from, int to, int[] runs) {
+        int count = from < to ? 1 : 0;
+        runs[0] = from;
+        for (int at = from + 1; at < to; at++) {
+            runs[count] = at;
+            long difference = keys[at] ^ keys[at - 1];
+            count += (int) ((difference | -difference) >>> 63);
+        }
+        runs[count] = to;
+        return count;
+    }
+
+    private void fill(long[] keys, int[] runs, int count, int start, int end, Queue<Long> overflow) {
+        // One sweep brings the section into the cache far sooner than the insertions would.
+        Arrays.fill(table, start, end, 0);
+        for (int run = 0; run < count; run++) {
+            long key = keys[runs[run]];
+            long range = Index.range(runs[run], runs[run + 1]);
+            int at = home(key);
+            while (at < end && table[at + 1] != 0) {
+                at += 2;
+            }
+            if (at < end) {
+                put(at, key, range);
+            } else {
+                overflow.add(range);
+            }
+        }
+    }
+
+    private void put(int at, long key, long range) {
+        table[at] = key;
+        table[at + 1] = range;
+    }
+
+    /** The key's place, or the free one that it would take. */
+    private int find(long key) {
+        int at = home(key);
+        while (table[at] != key & table[at + 1] != 0) {
+            at = at + 2 == table.length ? 0 : at + 2;
+        }
+        return at;
+    }
+
+    private int home(long key) {
+        return 2 * Hash.range(key, capacity);
+    }
+}

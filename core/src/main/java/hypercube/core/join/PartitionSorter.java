@@ -1,0 +1,143 @@
+package hypercube.core.join;
+
+import hypercube.core.tile.Hash;
+import java.util.Arrays;
+
+/** Orders one partition after another. Equal first keys need only be neighbours, so those are grouped by hashing. */
+final class PartitionSorter {
+    /** So sparse a table seldom makes a search take a second step. */
+    private static final int SLOTS_PER_ROW = 4;
+
+    private static final int MOST_SPARSE_SLOTS = 1 << 24;
+
+    private final Shape shape;
+    private final long[][] lanes;
+    private final int[] rows;
+
+    /** Each holds a group's number, from 1, or 0. */
+    private int[] slots = {};
+
+    private int[] groupOf = {};
+    private int[] ends = {};
+    private int[] order = {};
+    private long[] words = {};
+
+    PartitionSorter(Shape shape, long[][] lanes, int[] rows) {
+        this.shape = shape;
+        this.lanes = lanes;
+        this.rows = rows;
+    }
+
+    /** Returns how many first keys differ. */
+    int sort(int from, int to) {
+        int size = to - from;
+        if (size <= 1) {
+            return size;
+        }
+        makeRoom(size);
+        int groups = 1;
+        if (shape.sortedKeys() == 0) {
+            Arrays.setAll(order, i -> from + i);
+            sortRun(0, size, 0);
+        } else {
+            groups = group(lanes[0], from, size);
+            if (groups == size) {
+                return groups;
+            }
+            place(from, size, groups);
+            sortGroups(groups);
+        }
+        for (long[] lane : lanes) {
+            permute(lane, from, size);
+        }
+        for (int i = 0; i < size; i++) {
+            order[i] = rows[order[i]];
+        }
+        System.arraycopy(order, 0, rows, from, size);
+        return groups;
+    }
+
+    private void makeRoom(int size) {
+        if (order.length < size) {
+            int room = size + size / 8;
+            slots = new int[slotCount(room)];
+            groupOf = new int[room];
+            ends = new int[room + 2];
+            order = new int[room];
+            words = new long[room + 1];
+        }
+    }
+
+    private static int slotCount(int size) {
+        return (int) Math.min((long) SLOTS_PER_ROW * size, Math.max(MOST_SPARSE_SLOTS, size + size / 2L));
+    }
+
+    /** Numbers the keys as they come. Whether a key is new is unpredictable, so nothing branches on that. */
+    private int group(long[] keys, int from, int size) {
+        int slotCount = slotCount(size);
+        Arrays.fill(slots, 0, slotCount, 0);
+        int groups = 0;
+        for (int i = 0; i < size; i++) {
+            long key = keys[from + i];
+            // A free slot then seems to hold this very key.
+            words[0] = key;
+            int at = Hash.range(key << Partitions.MAX_BITS, slotCount);
+            while (words[slots[at]] != key) {
+                at = at + 1 == slotCount ? 0 : at + 1;
+            }
+            int isNew = slots[at] - 1 >>> 31;
+            groups += isNew;
+            int group = groupOf[i] = slots[at] |= groups & -isNew;
+            words[group] = key;
+        }
+        return groups;
+    }
+
+    /** Leaves the end of group {@code g} in {@code ends[g]}. */
+    private void place(int from, int size, int groups) {
+        Arrays.fill(ends, 0, groups + 2, 0);
+        for (int i = 0; i < size; i++) {
+            ends[groupOf[i] + 1]++;
+        }
+        for (int group = 1; group <= groups; group++) {
+            ends[group + 1] += ends[group];
+        }
+        for (int i = 0; i < size; i++) {
+            order[ends[groupOf[i]]++] = from + i;
+        }
+    }
+
+    private void sortGroups(int groups) {
+        for (int group = 1; group <= groups; group++) {
+            if (needsSorting(1, ends[group] - ends[group - 1])) {
+                sortRun(ends[group - 1], ends[group], 1);
+            }
+        }
+    }
+
+    private boolean needsSorting(int lane, int run) {
+        return lane < shape.sortedLanes() && run > (lane < shape.sortedKeys() ? 1 : Index.SHORT_RUN);
+    }
+
+    /** Sorts by one lane, and then each run of equal words by the next. */
+    private void sortRun(int from, int to, int lane) {
+        long[] held = lanes[lane];
+        for (int i = from; i < to; i++) {
+            words[i] = held[order[i]];
+        }
+        Sorted.sort(words, order, from, to);
+        for (int start = from, end; start < to && needsSorting(lane + 1, to - start); start = end) {
+            end = Sorted.endOfRun(words, start, to);
+            if (needsSorting(lane + 1, end - start)) {
+                sortRun(start, end, lane + 1);
+            }
+        }
+    }
+
+    private void permute(long[] lane, int from, int size) {
+        System.arraycopy(lane, from, words, 0, size);
+        for (int i = 0; i < size; i++) {
+            lane[from + i] = words[order[i] - from];
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package hypercube.core.plan;
+
+import hypercube.core.query.Atom;
+import hypercube.core.query.Bound;
+import hypercube.core.query.Measure;
+import hypercube.core.query.Query;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** What the survey says about how likely rows of two atoms are to match, in keys and in bounds. */
+final class Odds {
+    private static final int TRIED_PAIRS = 512;
+    /** A slot with this many times the usual rows has a heavy value. */
+    private static final double HEAVY = 2;
+
+    final Query query;
+    /** By variable. */
+    final long[] holders;
+    /** By atom. */
+    final int[][] variables;
+    /** The atoms that a condition or a bound reads. */
+    final long tested;
+
+    private final Facts facts;
+    private final double[][] distinct;
+    private final Slots[][] slots;
+    private final Map<List<Integer>, Double> skews = new HashMap<>();
+    /** By atom and each of its measures: the fraction of pairs that its bounds with each other atom let through. */
+    private final List<Map<Measure, double[]>> passing = new ArrayList<>();
+
+    private record Slots(long[] counts, double total, int[] heavy) {
+        static Slots of(long[] counts) {
+            double total = Math.max(1, Arrays.stream(counts).sum());
+            return new Slots(
+                    counts,
+                    total,
+                    IntStream.range(0, counts.length)
+                            .filter(slot -> counts[slot] > HEAVY * total / counts.length + 16)
+                            .toArray());
+        }
+
+        /** The fraction of all rows that a slot has beyond its due. */
+        double excess(int slot) {
+            return Math.max(0, counts[slot] / total - 1.0 / counts.length);
+        }
+    }
+
+    Odds(Facts facts) {
+        this.facts = facts;
+        this.query = facts.query();
+        this.holders = IntStream.range(0, query.variables().size())
+                .mapToLong(query::holders)
+                .toArray();
+        this.variables = query.atoms().stream()
+                .map(atom -> atom.keys().stream().mapToInt(Atom.Key::variable).toArray())
+                .toArray(int[][]::new);
+        this.distinct = new double[query.size()][holders.length];
+        this.slots = new Slots[query.size()][holders.length];
+        for (int atom = 0; atom < query.size(); atom++) {
+            passing.add(new LinkedHashMap<>());
+            for (int position = 0; position < variables[atom].length; position++) {
+                distinct[atom][variables[atom][position]] = facts.profile(atom).distinct(position);
+                slots[atom][variables[atom][position]] =
+                        Slots.of(facts.profile(atom).tallies().get(position).slots());
+            }
+        }
+        long atoms =
+                query.conditions().stream().mapToLong(Query.Condition::atoms).reduce(0, (a, b) -> a | b);
+        this.tested = query.bounds().stream().mapToLong(Bound::atoms).reduce(atoms, (a, b) -> a | b);
+        measureBounds();
+    }
+
+    double distinct(int atom, int variable) {
+        return distinct[atom][variable];
+    }
+
+    /** About the fraction of an atom's rows that have the commonest value of a variable. */
+    double heaviest(int atom, int variable) {
+        Slots own = slots[atom][variable];
+        return IntStream.range(0, own.counts.length)
+                .mapToDouble(own::excess)
+                .max()
+                .orElse(0);
+    }
+
+    /** The largest fraction of its pairs with another atom that one row of this atom is in, because of a heavy value. */
+    double lump(int atom) {
+        double lump = 0;
+        for (int variable : variables[atom]) {
+            double usual = rows(atom) / distinct[atom][variable];
+            for (int other : Query.members(holders[variable] & ~(1L << atom))) {
+                Slots theirs = slots[other][variable];
+                for (int slot : theirs.heavy) {
+                    lump = Math.max(lump, theirs.excess(slot) / Math.max(1, usual));
+                }
+            }
+        }
+        return lump;
+    }
+
+    /** How many times more pairs of two atoms agree on a variable than averages say, because of heavy values. */
+    double skew(int atom, int other, int variable) {
+        return skews.computeIfAbsent(List.of(Math.min(atom, other), Math.max(atom, other), variable), key -> {
+            Slots left = slots[atom][variable];
+            Slots right = slots[other][variable];
+            double pairs = IntStream.concat(IntStream.of(left.heavy), IntStream.of(right.heavy))
+                    .distinct()
+                    .mapToDouble(slot -> left.excess(slot) * right.excess(slot))
+                    .sum();
+            return 1 + pairs * Math.max(distinct[atom][variable], distinct[other][variable]);
+        });
+    }
+
+    /** What bounds with some scanned atoms leave of an atom's rows: all of them, and those on the best measure to seek by. */
+    record Confinement(double passing, Measure seek, double sought) {}
+
+    Confinement confinement(int atom, long scanned) {
+        var best = new Confinement(1, null, 1);
+        for (var entry : passing.get(atom).entrySet()) {
+            double tightest = 1;
+            for (int other : Query.members(scanned)) {
+                tightest = Math.min(tightest, entry.getValue()[other]);
+            }
+            best = tightest < best.sought
+                    ? new Confinement(best.passing * tightest, entry.getKey(), tightest)
+                    : new Confinement(best.passing * tightest, best.seek, best.sought);
+        }
+        return best;
+    }
+
+    private void measureBounds() {
+        Map<Measure, double[]> values = new HashMap<>();
+        Map<List<Measure>, BitSet> failing = new LinkedHashMap<>();
+        for (Bound bound : query.bounds()) {
+            double[] lows = values.computeIfAbsent(bound.low(), this::values);
+            double[] highs = values.computeIfAbsent(bound.high(), this::values);
+            for (var pair : List.of(List.of(bound.low(), bound.high()), List.of(bound.high(), bound.low()))) {
+                BitSet failed = failing.computeIfAbsent(pair, key -> new BitSet());
+                for (int i = 0; i < TRIED_PAIRS; i++) {
+                    failed.set(i, failed.get(i) || lows[i] > bound.ceiling(highs[i]));
+                }
+            }
+        }
+        failing.forEach((pair, failed) -> {
+            double[] byAtom = passing.get(pair.get(0).atom()).computeIfAbsent(pair.get(0), own -> {
+                double[] all = new double[query.size()];
+                Arrays.fill(all, 1);
+                return all;
+            });
+            double passed = (TRIED_PAIRS - failed.cardinality() + 0.5) / (TRIED_PAIRS + 0.5);
+            byAtom[pair.get(1).atom()] = Math.min(byAtom[pair.get(1).atom()], passed);
+        });
+    }
+
+    private double[] values(Measure measure) {
+        long[] words = facts.profile(measure.atom()).sample().column(measure.column());
+        return new SplittableRandom(measure.atom())
+                .ints(TRIED_PAIRS, 0, words.length)
+                .mapToDouble(entry -> measure.value(words[entry]))
+                .toArray();
+    }
+
+    double rows(int atom) {
+        return facts.profile(atom).rows();
+    }
+}

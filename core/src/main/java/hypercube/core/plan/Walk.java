@@ -1,0 +1,306 @@
+package hypercube.core.plan;
+
+import hypercube.core.join.JoinOrder;
+import hypercube.core.query.Query;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The first steps of a join order, with what they would cost in one region and how many partial tuples they would leave.
+ * Columns are taken to be independent, but for heavy values.
+ */
+final class Walk {
+    private static final double INDEX_NANOS = 30;
+    private static final double FIRST_INDEX_NANOS = 15;
+    private static final double LOOKUP_NANOS = 15;
+    private static final double SEARCH_STEP_NANOS = 3;
+    private static final double ROW_NANOS = 6;
+    private static final double INTERSECTION_NANOS = 35;
+    private static final double SIFT_NANOS = 1.5;
+    private static final double CONDITION_NANOS = 30;
+    private static final double OUTPUT_NANOS = 30;
+    /** Nothing is known of a condition that implies no bound. */
+    private static final double CONDITION_PASSES = 0.7;
+    /** A scan in place of an intersection gives up the worst case's guarantee, and so must win clearly. */
+    private static final double DOUBT = 1.5;
+
+    private static final double WAITING_CORES = 32;
+    private static final double SELDOM = 0.25;
+    private static final double MOST_TUPLES = 1e100;
+
+    private final Odds odds;
+    /** By variable. */
+    private final double[] shares;
+
+    private final List<JoinOrder.Step> steps = new ArrayList<>();
+    /** Lookups that can be made and have not been. */
+    private final List<JoinOrder.Narrow> owed = new ArrayList<>();
+
+    private final BitSet bound = new BitSet();
+    /** By atom, the rows that agree with a tuple. */
+    private final double[] matches;
+    /** By bound variable, how many values it takes, and the atom that gave them. */
+    private final double[] values;
+
+    private final int[] binders;
+    private long narrowed;
+    private long scanned;
+    private long seldomRead;
+    private double tuples = 1;
+    private double nanos;
+    private double intermediates;
+    /** The fraction of the work that may hang on a few rows of the first atom, which slices cannot divide. */
+    private double lump;
+
+    Walk(Odds odds, double[] shares) {
+        this.odds = odds;
+        this.shares = shares;
+        this.values = new double[shares.length];
+        this.binders = new int[shares.length];
+        this.matches = new double[odds.query.size()];
+        for (int atom = 0; atom < matches.length; atom++) {
+            matches[atom] = rows(atom);
+            nanos += INDEX_NANOS * rows(atom);
+        }
+    }
+
+    private Walk(Walk before) {
+        odds = before.odds;
+        shares = before.shares;
+        steps.addAll(before.steps);
+        owed.addAll(before.owed);
+        bound.or(before.bound);
+        matches = before.matches.clone();
+        values = before.values.clone();
+        binders = before.binders.clone();
+        narrowed = before.narrowed;
+        scanned = before.scanned;
+        seldomRead = before.seldomRead;
+        tuples = before.tuples;
+        nanos = before.nanos;
+        intermediates = before.intermediates;
+        lump = before.lump;
+    }
+
+    List<JoinOrder.Step> steps() {
+        return steps;
+    }
+
+    long seldomRead() {
+        return seldomRead;
+    }
+
+    /** With the least that its tuples will yet cost. */
+    double nanos() {
+        return nanos + OUTPUT_NANOS * tuples;
+    }
+
+    /** What walks are compared by: cores that wait for a straggler are as good as spent. */
+    double price() {
+        return nanos() * (1 + WAITING_CORES * lump);
+    }
+
+    /** The tuples, with the rows of atoms that are only counted multiplied out. */
+    double combinations() {
+        double combinations = tuples;
+        for (int atom : Query.members(odds.query.allAtoms() & ~scanned)) {
+            combinations = Math.min(MOST_TUPLES, combinations * matches[atom]);
+        }
+        return combinations;
+    }
+
+    /** The partial tuples that there were before each variable was bound. */
+    double intermediates() {
+        return intermediates;
+    }
+
+    /** Walks that have come to the same place have the same ways on. */
+    Object place() {
+        return List.of(bound, scanned);
+    }
+
+    /** Each way to add one loop; none if all variables are bound and all tests made. */
+    List<Walk> extensions() {
+        List<Walk> ways = new ArrayList<>();
+        long reached = narrowed;
+        for (JoinOrder.Narrow narrow : owed) {
+            reached |= 1L << narrow.atom();
+        }
+        reached &= ~scanned;
+        long contested = 0;
+        boolean isConnected = false;
+        for (int variable = bound.nextClearBit(0);
+                variable < shares.length;
+                variable = bound.nextClearBit(variable + 1)) {
+            long sides = odds.holders[variable] & reached;
+            int chosen = variable;
+            if (sides != 0) {
+                ways.add(extended(sides, walk -> walk.intersect(chosen, sides)));
+                contested |= Long.bitCount(sides) > 1 ? sides : 0;
+                isConnected = true;
+            }
+        }
+        for (int atom : Query.members(odds.tested & reached)) {
+            int unbound = unbound(atom).size();
+            if (unbound == 0 || unbound == 1 && odds.confinement(atom, scanned).seek() != null) {
+                double doubt = Query.has(contested, atom) ? DOUBT : 1;
+                ways.add(extended(1L << atom, walk -> walk.scan(atom, doubt)));
+            }
+        }
+        for (int atom : Query.members(isConnected ? 0 : odds.query.allAtoms() & ~reached & ~scanned)) {
+            if (steps.isEmpty()
+                    || Query.has(odds.tested, atom)
+                    || !unbound(atom).isEmpty()) {
+                ways.add(extended(0, walk -> walk.scan(atom, 1)));
+            }
+        }
+        return ways;
+    }
+
+    /** Makes the last lookups, and takes the rows that only the output needs. */
+    Walk finished() {
+        var walk = new Walk(this);
+        walk.settle(-1L, 0);
+        for (int atom : Query.members(odds.query.allAtoms() & ~scanned)) {
+            if (odds.query.atom(atom).listed()) {
+                walk.scan(atom, 1);
+            }
+        }
+        return walk;
+    }
+
+    /** A lookup waits while the loops that do not need it leave fewer tuples than it would. */
+    private Walk extended(long needed, Consumer<Walk> loop) {
+        var walk = new Walk(this);
+        walk.settle(needed, 0);
+        if (!walk.owed.isEmpty()) {
+            var trial = new Walk(walk);
+            loop.accept(trial);
+            if (!walk.settle(0, trial.tuples / walk.tuples)) {
+                return trial;
+            }
+        }
+        loop.accept(walk);
+        return walk;
+    }
+
+    /** Makes the lookups in the needed atoms and those that pass less than the fraction. Returns whether there were any. */
+    private boolean settle(long needed, double fraction) {
+        int before = owed.size();
+        for (JoinOrder.Narrow narrow : List.copyOf(owed)) {
+            if (Query.has(needed, narrow.atom()) || passing(narrow.atom(), narrow.variable()) <= fraction) {
+                owed.remove(narrow);
+                steps.add(narrow);
+                nanos += tuples * (Query.has(narrowed, narrow.atom()) ? searchNanos(narrow.atom()) : LOOKUP_NANOS);
+                narrow(narrow.atom(), narrow.variable());
+            }
+        }
+        return owed.size() < before;
+    }
+
+    private void scan(int atom, double doubt) {
+        Odds.Confinement confinement = odds.confinement(atom, scanned);
+        List<Integer> binds = unbound(atom);
+        double taken = tuples * matches[atom] * confinement.sought();
+        nanos += doubt * (tuples * (confinement.seek() == null ? 0 : searchNanos(atom)) + ROW_NANOS * taken);
+        if (steps.isEmpty()) {
+            nanos -= (INDEX_NANOS - FIRST_INDEX_NANOS) * rows(atom);
+            lump = odds.lump(atom);
+        }
+        seldomRead |= Math.max(taken, tuples) < SELDOM * rows(atom) ? 1L << atom : 0;
+        intermediates += binds.isEmpty() || steps.isEmpty() ? 0 : tuples;
+        steps.add(new JoinOrder.Scan(atom, binds, confinement.seek()));
+        grow(matches[atom] * confinement.passing());
+        scanned |= 1L << atom;
+        for (Query.Condition condition : odds.query.conditions()) {
+            if (!condition.late() && Query.has(condition.atoms(), atom) && (condition.atoms() & ~scanned) == 0) {
+                nanos += CONDITION_NANOS * tuples;
+                grow(CONDITION_PASSES);
+            }
+        }
+        binds.forEach(variable -> bind(variable, atom, 1L << atom));
+    }
+
+    private void intersect(int variable, long sides) {
+        int proposer = Long.numberOfTrailingZeros(sides);
+        double all = 0;
+        for (int atom : Query.members(sides)) {
+            proposer = matches[atom] < matches[proposer] ? atom : proposer;
+            all += matches[atom];
+        }
+        double proposals = Math.min(matches[proposer], distinct(proposer, variable));
+        double sifting = Math.min(SIFT_NANOS * all, proposals * (ROW_NANOS + SEARCH_STEP_NANOS * Math.log(all)));
+        nanos += tuples * (INTERSECTION_NANOS + sifting);
+        intermediates += tuples;
+        steps.add(new JoinOrder.Intersect(variable, sides));
+        grow(proposals);
+        matches[proposer] /= proposals;
+        bind(variable, proposer, sides);
+        for (int atom : Query.members(sides & ~(1L << proposer))) {
+            narrow(atom, variable);
+        }
+        nanos += tuples * ROW_NANOS;
+    }
+
+    private void bind(int variable, int binder, long done) {
+        bound.set(variable);
+        binders[variable] = binder;
+        values[variable] = distinct(binder, variable);
+        for (int atom : Query.members(odds.holders[variable] & ~done)) {
+            owed.add(new JoinOrder.Narrow(atom, variable));
+        }
+    }
+
+    private void narrow(int atom, int variable) {
+        double expected = expected(atom, variable);
+        double passing = passing(atom, variable);
+        grow(passing);
+        matches[atom] = expected / passing;
+        values[variable] = Math.min(values[variable], distinct(atom, variable));
+        narrowed |= 1L << atom;
+    }
+
+    /** The rows that a lookup finds, on average. */
+    private double expected(int atom, int variable) {
+        double skew = odds.skew(atom, binders[variable], variable);
+        return matches[atom] * Math.min(1, skew / Math.max(values[variable], distinct(atom, variable)));
+    }
+
+    /** The fraction of lookups that find any. */
+    private double passing(int atom, int variable) {
+        double present = distinct(atom, variable) / Math.max(values[variable], distinct(atom, variable));
+        return Math.min(present, expected(atom, variable));
+    }
+
+    private void grow(double factor) {
+        tuples = Math.max(1 / MOST_TUPLES, Math.min(MOST_TUPLES, tuples * factor));
+    }
+
+    private double searchNanos(int atom) {
+        return ROW_NANOS + SEARCH_STEP_NANOS * Math.log(1 + matches[atom]) / Math.log(2);
+    }
+
+    private double rows(int atom) {
+        double rows = Math.max(1, odds.rows(atom));
+        for (int variable : odds.variables[atom]) {
+            rows /= shares[variable];
+        }
+        return rows;
+    }
+
+    private double distinct(int atom, int variable) {
+        return Math.max(1, odds.distinct(atom, variable) / shares[variable]);
+    }
+
+    private List<Integer> unbound(int atom) {
+        List<Integer> variables = new ArrayList<>();
+        for (int variable : odds.variables[atom]) {
+            if (!bound.get(variable)) {
+                variables.add(variable);
+            }
+        }
+        return variables;
+    }
+}
