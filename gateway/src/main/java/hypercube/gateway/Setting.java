@@ -36,7 +36,7 @@ public enum Setting {
     QUERY_TIMEOUT("gateway.queryTimeout", "12h", "How long a query or a load may run."),
     LINGER(
             "gateway.linger",
-            "2m",
+            "24h",
             "How long an idle gateway keeps its warm executors while no other gateway wants them.");
 
     private final String key;

@@ -37,6 +37,10 @@ public final class Night {
 
     private static final int CHECKS_AT_ONCE = 8;
     private static final int FEWEST_IN_FLIGHT = 4;
+
+    /** The engine orders the long rounds, so it should know of more than can run. */
+    private static final int WAITING_FOR_A_ROUND = 16;
+
     private static final int MOST_IN_FLIGHT_PER_GATEWAY = 32;
     private static final Duration TICK = Duration.ofMillis(250);
     private static final int TICKS_PER_SAVE = 4;
@@ -70,6 +74,9 @@ public final class Night {
             gateways.set("spark.hypercube.share", terms.share());
             logbook.deadline().ifPresent(deadline -> gateways.set(SessionSettings.DEADLINE, deadline.toEpochMilli()));
             var runner = new Runner(out, logbook, terms, progress);
+            if (terms.rounds() == Agenda.Rounds.SHARED) {
+                Background.run(this::warmUp);
+            }
             var tasks = check(runner);
             var lanes = lanes(tasks, logbook);
             progress.note("Version %d: %,d of %,d queries to run, %d at once."
@@ -88,6 +95,11 @@ public final class Night {
                             "Ended at " + new Forecast(Instant.now(), Optional.of(deadline)).text() + "."));
             return summary;
         }
+    }
+
+    /** Has the executors start and decode a query's tables while the gateway checks the rest. Nothing depends on it. */
+    private void warmUp() {
+        gateways.current().call("explain", Map.of("sql", batch.get(0).read().sql()));
     }
 
     private long pin(Optional<Summary> earlier) {
@@ -148,9 +160,9 @@ public final class Night {
                 : tasks.size();
         long useful = Math.min(1 + (cluster.machines() - 1) / MACHINES_PER_GATEWAY, 1 + rounds / ROUNDS_PER_GATEWAY);
         var sessions = gateways.spreadOver(terms.gateways().orElse((int) useful));
-        int inFlight = terms.inFlight()
-                .orElse(Math.min(
-                        Math.max(cluster.cores(), FEWEST_IN_FLIGHT), MOST_IN_FLIGHT_PER_GATEWAY * sessions.size()));
+        int wanted = Math.max(cluster.cores(), FEWEST_IN_FLIGHT)
+                + (terms.rounds() == Agenda.Rounds.SHARED ? WAITING_FOR_A_ROUND : 0);
+        int inFlight = terms.inFlight().orElse(Math.min(wanted, MOST_IN_FLIGHT_PER_GATEWAY * sessions.size()));
         return IntStream.range(0, inFlight)
                 .mapToObj(lane -> sessions.get(lane % sessions.size()))
                 .toList();

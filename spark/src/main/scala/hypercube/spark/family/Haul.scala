@@ -54,7 +54,7 @@ private object Haul {
   final class NotWorthIt(why: String) extends RuntimeException(why)
 
   def of(session: SparkSession, envelope: Envelope, tuning: Tuning, audience: Audience): Haul = {
-    val round = new Round(session, envelope.block, tuning)
+    val round = new Round(session, envelope.block, tuning, envelope.members.size)
     val fields = envelope.columns.size
     var mostTuples = 0.0
     def vet(plan: Plan, workNanos: Double): Unit = {

@@ -20,6 +20,7 @@ private[spark] final class Desk private (val context: SparkContext) extends Spar
   private[round] val residents = new Residents(this)
 
   private[round] val traffic = new Traffic
+  private[round] val procession = new Procession(scheduler)
   private[round] val laggards = new Laggards(scheduler)
 
   private val dispatchers = new ConcurrentHashMap[Int, WeakReference[Dispatcher]]().asScala

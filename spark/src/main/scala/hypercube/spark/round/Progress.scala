@@ -27,7 +27,7 @@ final class Progress(round: Int) {
 
   def fraction: Double = synchronized(current) match {
     case "survey" => 0
-    case "plan" | "map" => 0.3
+    case "plan" | "turn" | "map" => 0.3
     case "join" => 0.5 + 0.5 * synchronized(placement).fold(1.0)(_.progress)
     case _ => 1
   }

@@ -21,8 +21,10 @@ import org.apache.spark.sql.classic.SparkSession
  *
  * Mappers write their tiles to their own disks and count them before the estimate is given. No row has moved by then,
  * and the estimate is exact.
+ *
+ * @param serves how many queries wait for its output
  */
-final class Round(session: SparkSession, block: Block, tuning: Tuning) {
+final class Round(session: SparkSession, block: Block, tuning: Tuning, serves: Int = 1) {
   private val desk = Desk.of(session.sparkContext)
   private val id = desk.scheduler.newShuffleId()
 
@@ -57,10 +59,19 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
   def run(counted: Boolean, audience: Audience, vet: (Plan, Double) => Unit = (_, _) => ()): RDD[InternalRow] = {
     audience.follow(progress)
     val ticket = desk.traffic.enter()
-    val ended: Runnable = () => if (ticket.leave()) progress.enter("done")
+    val place = new desk.procession.Place
+    val ended: Runnable = () => {
+      place.leave()
+      if (ticket.leave()) progress.enter("done")
+    }
+    def awaitTurn(plan: Plan, workNanos: Double): Unit = {
+      vet(plan, workNanos)
+      progress.enter("turn")
+      if (tuning.expectedRounds.isDefined) place.await(plan.workNanos, plan.grid.cells.size, serves)
+    }
     try {
       val inputs = new Inputs(session, desk, id, block, tuning.share)
-      val ready = prepare(inputs, MapPass(_, tuning.blockRows, rehearsal = false), vet)
+      val ready = prepare(inputs, MapPass(_, tuning.blockRows, rehearsal = false), awaitTurn)
       audience.announce()
       progress.enter("join")
       ready.fold[RDD[InternalRow]] {
@@ -68,6 +79,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning) {
         desk.tellAll(Order.Drop(id))
         desk.context.parallelize(Seq.empty[InternalRow], 1)
       } { work =>
+        place.mapped(() => work.placement.openSeats)
         admit(ticket, work)
         def claimed(fetchMillis: Long): Unit = {
           progress.fetched(fetchMillis)

@@ -19,6 +19,10 @@ final class Scheduler(context: SparkContext) {
 
   def slots: Int = math.max(1, context.maxNumConcurrentTasks(context.resourceProfileManager.defaultResourceProfile))
 
+  def runningTasks: Int = context.taskScheduler match {
+    case scheduler: TaskSchedulerImpl => scheduler.synchronized(scheduler.taskIdToExecutorId.size)
+  }
+
   def ended(tasks: Iterable[Long]): Set[Long] = context.taskScheduler match {
     case scheduler: TaskSchedulerImpl =>
       scheduler.synchronized(tasks.filterNot(scheduler.taskIdToExecutorId.contains).toSet)
