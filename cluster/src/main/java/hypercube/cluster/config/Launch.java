@@ -101,6 +101,12 @@ public record Launch(Site site, Role role) {
                                 "-XX:G1HeapRegionSize=4m",
                                 "-XX:+UseTransparentHugePages",
                                 "-XX:MetaspaceSize=256m",
+                                // The compilers share the join's cores. Its loops are hot at once; Spark's need not be.
+                                "-XX:Tier3InvocationThreshold=1000",
+                                "-XX:Tier3CompileThreshold=6000",
+                                "-XX:Tier4InvocationThreshold=200000",
+                                "-XX:Tier4CompileThreshold=600000",
+                                "-XX:Tier4BackEdgeThreshold=600000",
                                 "-XX:ActiveProcessorCount=" + shares.executorCores());
                     // A long pause here would look like death to everybody else.
                     case GATEWAY -> List.of("-XX:+UseG1GC", "-XX:MetaspaceSize=256m", "-XX:+ExitOnOutOfMemoryError");

@@ -174,7 +174,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning, serves: I
     val queries =
       if (tuning.workers.isDefined) 1
       else if (tuning.share)
-        tuning.expectedRounds.fold(Round.NightQueries)(_ / Integer.getInteger("per", 4)).max(1).min(Round.NightQueries)
+        tuning.expectedRounds.fold(Round.NightQueries)(_ / Round.RoundsPerRival).max(1).min(Round.NightQueries)
       else math.min(desk.traffic.size, Round.NightQueries).max(1)
     val memory = Site.cellBytes(desk.sites.values.minOption.getOrElse(1L << 30)) / Seq(cores, queries, 2).min
     new Capacity(tuning.workers.toJavaPrimitive, machines, cores, tuning.cellBytes.getOrElse(memory), queries)
@@ -209,6 +209,10 @@ private object Round {
 
   /** A night's queries come in a crowd, also the first. Reckoning with a larger one only makes the last run long. */
   private val NightQueries = 8
+
+  /** Of the rounds that a night still expects, about one in this many runs beside any other. */
+  private val RoundsPerRival = 4
+
   private val ScanNanos = 5.0
   private val TaskNanos = 15e6
   private val SlicesPerSeat = 6
