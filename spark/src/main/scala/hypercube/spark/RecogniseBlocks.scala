@@ -1,13 +1,11 @@
 package hypercube.spark
 
 import hypercube.core.query.Query
-import hypercube.spark.recognise.{BlockReader, Joins}
+import hypercube.spark.recognise.{BlockReader, Joins, Totals}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern
-import org.apache.spark.sql.types.LongType
 
 /**
  * Replaces each block of inner joins by a [[CubeJoin]]. It runs after Spark has pushed filters and projections down,
@@ -17,17 +15,13 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!Settings.isEnabled(conf) || plan.isStreaming || plan.isInstanceOf[RowLevelWrite]) plan
     else {
-      def cube(root: LogicalPlan, needed: AttributeSet, count: Option[Attribute]) =
-        selfContained(root, plan).map(replace(root, _, needed, count))
+      def cube(root: LogicalPlan, needed: AttributeSet) = selfContained(root, plan).map(replace(root, _, needed, None))
 
       val recognised = plan.transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) {
-        case whole @ Aggregate(_, values, input @ Project(columns, root), _)
-            if onlyCounts(whole) && input.deterministic && selfContained(root, plan).isDefined =>
-          val count = AttributeReference("count", LongType, nullable = false)()
-          val counted = Project(columns :+ count, cube(root, input.references, Some(count)).get)
-          whole.copy(aggregateExpressions = values.map(weigh(_, count)), child = counted)
-        case project @ Project(columns, root) => cube(root, project.references, None).fold(project)(Project(columns, _))
-        case join: Join => cube(join, join.outputSet, None).getOrElse(join)
+        case whole @ Aggregate(_, _, input: Project, _) if input.deterministic =>
+          selfContained(input.child, plan).flatMap(subtotalled(whole, input, _)).getOrElse(whole)
+        case project @ Project(columns, root) => cube(root, project.references).fold(project)(Project(columns, _))
+        case join: Join => cube(join, join.outputSet).getOrElse(join)
       }
       if (recognised eq plan) plan else ReadOutputOnce(recognised)
     }
@@ -35,14 +29,30 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
   def whyNot(join: Join): String =
     if (Settings.isEnabled(conf)) Joins.leftToSpark(join) else s"${Joins.describe(join)}: pairwise joins were asked for"
 
-  private def replace(root: LogicalPlan, joins: Joins, needed: AttributeSet, count: Option[Attribute]): LogicalPlan = {
+  private def subtotalled(aggregate: Aggregate, input: Project, joins: Joins): Option[Aggregate] = {
+    val plain = joins.inputs.flatMap(_.output).filter(column => !joins.aliases.contains(column.exprId))
+    val passed = AttributeSet(input.projectList.collect { case column: Attribute => column })
+    Subtotals.of(aggregate, AttributeSet(plain).intersect(passed)).map { subtotals =>
+      val kept = input.projectList.filter(column => subtotals.rest.references.contains(column))
+      val cube = replace(input.child, joins, AttributeSet(kept.flatMap(_.references)), Some(subtotals))
+      subtotals.rest.copy(child = Project(kept ++ subtotals.columns, cube))
+    }
+  }
+
+  private def replace(
+      root: LogicalPlan,
+      joins: Joins,
+      needed: AttributeSet,
+      subtotals: Option[Subtotals]): LogicalPlan = {
     val wanted = (root.output.filter(needed.contains) ++ joins.afterwards.flatMap(_.references)).distinctBy(_.exprId)
     val columns = wanted.map { column =>
       joins.aliases.get(column.exprId).fold[NamedExpression](column)(Alias(_, column.name)(column.exprId))
     }
     val used = AttributeSet(columns.flatMap(_.references))
     val output = joins.inputs.flatMap(_.output).filter(used.contains).distinctBy(_.exprId)
-    val cube = Project(columns ++ count, CubeJoin(output ++ count, BlockReader.read(joins, output), count.isDefined))
+    val (summed, added) = (subtotals.toSeq.flatMap(_.summed), subtotals.toSeq.flatMap(_.columns))
+    val block = BlockReader.read(joins, output ++ summed)
+    val cube = Project(columns ++ added, CubeJoin(output ++ added, block, subtotals.map(_ => Totals(summed.size))))
     joins.afterwards.reduceOption(And).foldRight[LogicalPlan](cube)(Filter)
   }
 
@@ -73,21 +83,4 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
       }
       Option.when(!dependent && !root.containsPattern(TreePattern.OUTER_REFERENCE))(joins.copy(inputs = inputs))
     }
-
-  /** Whether the aggregate can take each distinct tuple once with its count, so that the join need not repeat it. */
-  private def onlyCounts(aggregate: Aggregate): Boolean = aggregate.expressions.forall { expression =>
-    expression.deterministic && !expression.exists {
-      case AggregateExpression(_: Count | _: Min | _: Max, _, _, _, _) => false
-      case call: AggregateExpression => !call.isDistinct
-      case _ => false
-    }
-  }
-
-  private def weigh(value: NamedExpression, count: Attribute): NamedExpression = value
-    .transformUp { case call @ AggregateExpression(Count(arguments), _, false, _, _) =>
-      val present = arguments.filter(_.nullable).map[Expression](IsNotNull).reduceOption(And)
-      val weight = present.foldRight[Expression](count)(If(_, _, Literal(0L)))
-      Coalesce(Seq(call.copy(aggregateFunction = Sum(weight)), Literal(0L)))
-    }
-    .asInstanceOf[NamedExpression]
 }

@@ -47,7 +47,7 @@ public final class Column implements Serializable {
         return (int) words[row];
     }
 
-    static long locate(int offset, int length) {
+    public static long locate(int offset, int length) {
         return (long) offset << 32 | length;
     }
 
@@ -62,7 +62,7 @@ public final class Column implements Serializable {
         return (T) known.answer;
     }
 
-    long digest(int row) {
+    public long digest(int row) {
         if (isNull(row)) {
             return NULL_DIGEST;
         }

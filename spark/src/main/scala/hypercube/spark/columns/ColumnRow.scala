@@ -3,6 +3,7 @@ package hypercube.spark.columns
 import java.util.Arrays
 
 import hypercube.core.join.Cursor
+import hypercube.core.query.Field
 import hypercube.core.tile.{Column, Rows}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow
@@ -90,9 +91,6 @@ final class RowsRow(rows: Rows) extends ColumnRow {
   override protected def column(ordinal: Int): Column = columns(ordinal)
   override protected def row(ordinal: Int): Int = current
 }
-
-/** One column of one atom. */
-final case class Field(atom: Int, column: Int)
 
 /** The tuple that a join's cursors stand on. */
 final class TupleRow(fields: Seq[Field], byAtom: Array[Cursor]) extends ColumnRow {

@@ -5,7 +5,7 @@ import java.util.concurrent.locks.ReentrantLock
 
 import scala.collection.mutable
 
-import hypercube.spark.recognise.{Block, Outline}
+import hypercube.spark.recognise.{Block, Outline, Totals}
 import hypercube.spark.round.{Audience, Tuning}
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.rdd.RDD
@@ -30,9 +30,9 @@ private final class Family {
   /** The rounds that have yet to end, or at least to begin. */
   private def rounds: Int = synchronized(if (tries == 0) waiting.size else if (haul.isEmpty) waiting.size.min(1) else 0)
 
-  private def serve(member: Outline, counted: Boolean, audience: Audience)(
+  private def serve(member: Outline, totals: Option[Totals], audience: Audience)(
       join: Envelope => Haul): Option[Seq[Packed]] = try {
-    def sift(from: Haul) = from.sift(member, counted)
+    def sift(from: Haul) = from.sift(member, totals)
     joining.lockInterruptibly()
     val sifted =
       try
@@ -90,13 +90,13 @@ private[spark] object Family {
   def output(
       session: SparkSession,
       block: Block,
-      counted: Boolean,
+      totals: Option[Totals],
       tuning: Tuning,
       audience: Audience): Option[RDD[InternalRow]] = for {
     families <- synchronized(Option(sessions.get(session)))
     member <- Outline.of(block)
     family <- synchronized(families.get(Envelope.kinship(member)))
-    tuples <- family.serve(member, counted, audience)(Haul.of(session, _, tuning, audience))
+    tuples <- family.serve(member, totals, audience)(Haul.of(session, _, tuning, audience))
   } yield {
     audience.moved(tuples.map(_.count.toLong).sum)
     new PackedRdd(session.sparkContext, tuples)

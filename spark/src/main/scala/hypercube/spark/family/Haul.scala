@@ -6,7 +6,7 @@ import scala.util.Try
 
 import hypercube.core.plan.Plan
 import hypercube.spark.columns.Generated
-import hypercube.spark.recognise.Outline
+import hypercube.spark.recognise.{Outline, Totals}
 import hypercube.spark.round.{Audience, Progress, Round, Tuning}
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
@@ -31,10 +31,10 @@ private final class Haul(envelope: Envelope, progress: Progress, tuples: Seq[Pac
   }
 
   /** The member's output, to be computed by whoever reads it. None if the haul does not, or no longer, hold it. */
-  def sift(member: Outline, counted: Boolean): Option[Iterator[Packed]] =
+  def sift(member: Outline, totals: Option[Totals]): Option[Iterator[Packed]] =
     Option(kept.get).filter(_ => members(member)).map { all =>
       def bound(expression: Expression) = BindReferences.bindReference(expression, envelope.columns)
-      val output = member.output.map(bound) ++ Option.when(counted)(Literal(1L))
+      val output = totals.fold(member.output)(_.ofOne(member.output)).map(bound)
       val wanted = Generated.predicate(bound(envelope.own(member).reduceOption(And).getOrElse(Literal(true))))
       val project = Generated.projection(output)
       Packed.all(all.iterator.flatMap(_.rows).filter(wanted.eval).map(project(_)), output.size)
@@ -67,7 +67,7 @@ private object Haul {
     round.progress.remark(
       f"This round serves ${envelope.members.size}%,d of the night's queries, which differ only in their constants. Each is charged for all of it.")
     val joined =
-      try round.run(counted = false, audience, vet)
+      try round.run(totals = None, audience, vet)
       finally if (round.progress.phase != "joining") audience.forget(round.progress)
 
     // The work is done by now, and thrown away if the haul is too large, so a forecast that was low gets some grace.

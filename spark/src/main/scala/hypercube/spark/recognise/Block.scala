@@ -1,8 +1,8 @@
 package hypercube.spark.recognise
 
-import hypercube.core.query.Query
-import hypercube.spark.columns.{Field, Selection}
-import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
+import hypercube.core.query.{Field, Query}
+import hypercube.spark.columns.Selection
+import org.apache.spark.sql.catalyst.expressions.{Attribute, BoundReference, Expression}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 
 /**
@@ -14,7 +14,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 final case class Source(plan: LogicalPlan, scanned: Seq[Attribute], hint: Option[Expression], selection: Selection)
 
 /** What a cell evaluates. The expressions are bound to `fields`, and `conditions` are those of the query, in order. */
-final case class Tuples(fields: Seq[Field], conditions: Seq[Expression], output: Seq[Expression])
+final case class Tuples(fields: Seq[Field], conditions: Seq[Expression], output: Seq[BoundReference])
 
 /**
  * A block of inner joins, ready for one round.

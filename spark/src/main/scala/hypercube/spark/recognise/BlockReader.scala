@@ -2,8 +2,8 @@ package hypercube.spark.recognise
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.query.{Atom, Bound, Bounds, Measure, Query}
-import hypercube.spark.columns.{Field, Words}
+import hypercube.core.query.{Atom, Bound, Bounds, Field, Measure, Query}
+import hypercube.spark.columns.Words
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.util.toPrettySQL
@@ -43,10 +43,10 @@ final class BlockReader private (joins: Joins, output: Seq[Attribute]) {
     derive(bounds)
 
     val used = (output ++ conditions.flatMap(_.references)).distinctBy(_.exprId)
-    val fields = used.map(field => Field(atomOf(field.exprId), column(atomOf(field.exprId), field)))
-    def bind(expression: Expression) = expression.transformUp { case field: Attribute =>
+    val fields = used.map(field => new Field(atomOf(field.exprId), column(atomOf(field.exprId), field)))
+    def reference(field: Attribute) =
       BoundReference(used.indexWhere(_.exprId == field.exprId), field.dataType, nullable = true)
-    }
+    def bind(expression: Expression) = expression.transformUp { case field: Attribute => reference(field) }
     val keys = atoms.map(keysOf)
     val described = atoms.map { atom =>
       val shipped = source(atom).columnsOf(atom).map(Int.box)
@@ -56,7 +56,7 @@ final class BlockReader private (joins: Joins, output: Seq[Attribute]) {
     new Block(
       new Query(copied(described), copied(variables.map(name)), copied(conditions.map(schedule)), copied(bounds)),
       sources.map(_.result(atoms.size)),
-      Tuples(fields, conditions.map(bind), output.map(bind)),
+      Tuples(fields, conditions.map(bind), output.map(reference)),
       1 + joins.inputs.map(Joins.rounds).max
     )(joins, output)
   }

@@ -10,7 +10,7 @@ import hypercube.core.route.Routing
 import hypercube.core.shuffle.Cargo
 import hypercube.core.survey.Survey
 import hypercube.core.tile.Range
-import hypercube.spark.recognise.Block
+import hypercube.spark.recognise.{Block, Totals}
 import hypercube.spark.site._
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -56,7 +56,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning, serves: I
   }
 
   /** @param vet is shown the plan and the forecast of all the work, and may throw to call the round off */
-  def run(counted: Boolean, audience: Audience, vet: (Plan, Double) => Unit = (_, _) => ()): RDD[InternalRow] = {
+  def run(totals: Option[Totals], audience: Audience, vet: (Plan, Double) => Unit = (_, _) => ()): RDD[InternalRow] = {
     audience.follow(progress)
     val ticket = desk.traffic.enter()
     val place = new desk.procession.Place
@@ -85,7 +85,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning, serves: I
           progress.fetched(fetchMillis)
           if (work.placement.openSeats == 0) ended.run() else ticket.beginJoining()
         }
-        join(inputs, work, counted, claimed, ended)
+        join(inputs, work, totals, claimed, ended)
       }
     } catch {
       case failure: Throwable =>
@@ -145,7 +145,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning, serves: I
   private def join(
       inputs: Inputs,
       ready: Ready,
-      counted: Boolean,
+      totals: Option[Totals],
       claimed: Long => Unit,
       ended: Runnable): RDD[InternalRow] = {
     val errand = inputs.errand(ready.pass)
@@ -158,7 +158,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning, serves: I
       ready.plan.order,
       Cargo.byAtom(ready.plan.query, ready.pass.routing),
       block.tuples,
-      counted,
+      totals,
       inputs.scan.getNumPartitions,
       ready.mapped.totals.bytes.values.sum,
       tuning.cellBytes.getOrElse(Long.MaxValue),

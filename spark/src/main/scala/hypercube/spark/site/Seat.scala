@@ -11,17 +11,15 @@ import hypercube.core.round.{Answer, Attempt}
 import hypercube.core.shuffle.{Cargo, Holding, Manifest, SliceRun}
 import hypercube.core.tile.Rows
 import hypercube.spark.columns.{Generated, TupleRow}
-import hypercube.spark.recognise.Tuples
+import hypercube.spark.recognise.{Totals, Tuples}
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Literal, UnsafeRow}
 import org.apache.spark.sql.hypercube.Scheduler
 
 /**
  * What every task of a round's join needs.
  *
- * @param counted whether a tuple comes out once with its count in a last column, and not that many times
  * @param mappedBytes of all the tiles
  * @param cellBytes the most memory that one cell may hold
  */
@@ -31,7 +29,7 @@ final case class Joining(
     order: JoinOrder,
     cargo: java.util.List[Cargo],
     tuples: Tuples,
-    counted: Boolean,
+    totals: Option[Totals],
     splits: Int,
     mappedBytes: Long,
     cellBytes: Long,
@@ -52,13 +50,11 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
       site.serials.incrementAndGet())
 
   private lazy val join = new Join(joining.query, joining.order, this, joining.batchRows)
-  private lazy val tuple = new TupleRow(joining.tuples.fields, join.cursors)
-  private lazy val project = Generated.projection(joining.tuples.output ++ Option.when(joining.counted)(Literal(0L)))
+  private lazy val output = Yield(joining, join)
 
   private var lot: Option[Int] = None
   private var slice: SliceRun = _
-  private var row: UnsafeRow = _
-  private var repeats = 0L
+  private var rows: Iterator[InternalRow] = Iterator.empty
   private var fetchMillis = 0L
   private var done = false
   private var failure: Option[Throwable] = None
@@ -67,15 +63,11 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
   task.addTaskCompletionListener[Unit](_ => finish())
 
   override def hasNext: Boolean = {
-    while (repeats == 0 && !done) if (slice != null && slice.next()) emit() else nextSlice()
-    repeats > 0
+    while (!done && !rows.hasNext) nextSlice()
+    !done
   }
 
-  override def next(): InternalRow = {
-    if (!hasNext) throw new NoSuchElementException
-    repeats -= 1
-    row
-  }
+  override def next(): InternalRow = if (hasNext) rows.next() else throw new NoSuchElementException
 
   override def condition(condition: Int, cursors: Array[Cursor]): BooleanSupplier = {
     val tested = new TupleRow(joining.tuples.fields, cursors)
@@ -86,12 +78,6 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
   override def pulse(): Unit = {
     Scheduler.stopIfKilled(task)
     site.giveWay()
-  }
-
-  private def emit(): Unit = {
-    row = project(tuple)
-    if (joining.counted) row.setLong(row.numFields - 1, join.count)
-    repeats = if (joining.counted) 1 else join.count
   }
 
   @tailrec private def nextSlice(): Unit = {
@@ -106,6 +92,7 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
         delivery.get.await(task, remap)
         fetchMillis = (System.nanoTime - start) / 1000000
         slice = new SliceRun(delivery.get.holding, work.slice, join)
+        rows = output.rows(slice)
       case pause: Answer.Wait =>
         Thread.sleep(pause.millis)
         nextSlice()
@@ -131,6 +118,7 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
   private def closeSlice(): Unit = if (slice != null) {
     slice.close()
     slice = null
+    rows = Iterator.empty
   }
 
   private def finish(): Unit = if (!done) {

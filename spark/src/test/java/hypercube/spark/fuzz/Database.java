@@ -64,6 +64,16 @@ record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tab
         return tables.stream().allMatch(table -> table.types().get(index).exact());
     }
 
+    /** Whether its sum is the same in any order and any engine: it is exact, and cannot overflow. */
+    boolean isSummable(String column) {
+        int index = Table.COLUMNS.indexOf(column);
+        return tables.stream()
+                .allMatch(table -> table.types()
+                        .get(index)
+                        .spark()
+                        .matches("CAST\\(. AS (INT|SMALLINT|DECIMAL\\([12]?., .\\))\\)"));
+    }
+
     int mostRows() {
         return tables.stream().mapToInt(table -> table.rows().size()).max().orElseThrow();
     }

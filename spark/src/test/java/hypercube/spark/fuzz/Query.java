@@ -33,6 +33,9 @@ record Query(Join join, List<String> columns, Form form, String around) {
         var names = Table.COLUMNS.stream()
                 .filter(name -> form == Form.LIST || form == Form.SOME || database.isExact(name))
                 .toList();
+        var terms = Table.COLUMNS.stream()
+                .filter(name -> name.equals("id") || database.isSummable(name))
+                .toList();
         var columns = new ArrayList<String>();
         for (int i = form == Form.GROUPED ? dice.between(0, 2) : dice.between(1, 6); i > 0; i--) {
             columns.add(dice.pick(join.atoms()).alias() + "." + dice.pick(names));
@@ -42,7 +45,8 @@ record Query(Join join, List<String> columns, Form form, String around) {
             var aggregate = dice.pick(
                     "count(*)",
                     "count(*)",
-                    "sum(#.id)",
+                    "sum(#." + dice.pick(terms) + ")",
+                    "sum(#." + dice.pick(terms) + ")",
                     "sum(#.tag * t0.id)",
                     "count($)",
                     "min($)",
