@@ -34,6 +34,9 @@ private final class Inputs(session: SparkSession, desk: Desk, round: Int, block:
     val first = opened.take(source).map(_.scan.getNumPartitions).sum
     Reading(block.sources(source).selection, opened(source).keeping, first, opened(source).scan.getNumPartitions)
   }
+  private val settings = session.sessionState.conf.getAllConfs.filter { case (name, _) =>
+    session.conf.isModifiable(name)
+  }
   private var restrictions = Vector.empty[Restriction]
   private var received = 0L
 
@@ -58,7 +61,7 @@ private final class Inputs(session: SparkSession, desk: Desk, round: Int, block:
 
   override def bytesReceived: Long = received
 
-  def errand(pass: Pass[_ <: AnyRef]): Errand = Errand(round, block.query, readings, restrictions, pass)
+  def errand(pass: Pass[_ <: AnyRef]): Errand = Errand(round, block.query, readings, restrictions, pass, settings)
 
   /** None if there is no split at all. */
   def run[R <: AnyRef](pass: Pass[R]): Option[R] = {

@@ -94,7 +94,7 @@ final class Site private (private val env: SparkEnv) {
               // Each split is looked up as its turn comes, since one that is in hand cannot be freed by eviction.
               val read = Array.newBuilder[Int]
               val found = group.iterator.flatMap(split => reader.cached(split).map(split -> _)).tapEach(read += _._1)
-              val result = Option.when(found.hasNext)(errand.pass.run(errand, site, found))
+              val result = errand.underSettings(Option.when(found.hasNext)(errand.pass.run(errand, site, found)))
               (read.result(), result)
             }
           }
