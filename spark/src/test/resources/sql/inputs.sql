@@ -68,3 +68,9 @@ SELECT count(*) FROM t a JOIN t b ON a.k = b.k WHERE a.tag = 0 AND b.tag < 3;
 WITH t AS (SELECT id, if(id % 5 = 0, NULL, repeat('x', 3000) || id) AS memo FROM range(0, 4000, 1, 1))
 SELECT count(*), sum(a.id), sum(length(a.memo || b.memo)) FROM t a JOIN t b ON a.id = b.id + 1 WHERE a.id >= 1000 AND b.id < 3001;
 --> 2002 | 4005001 | 7209600
+
+CREATE TEMP VIEW guarded AS SELECT id % 3 AS tag, id % 3 AS x, id % 2 AS k FROM (SELECT max(id) AS id FROM range(6) GROUP BY id % 6);
+
+-- The scan that serves two atoms never tests a condition of both on a row that neither one's guard lets through.
+SELECT count(*) FROM guarded a JOIN guarded b ON a.k = b.k WHERE a.tag % 2 = 1 AND 6 / a.x > 1 AND b.tag > 1 AND 6 / b.x > 1;
+--> 2

@@ -108,11 +108,7 @@ final class BlockReader private (joins: Joins, output: Seq[Attribute]) {
    */
   private def schedule(condition: Expression): Query.Condition = {
     def isNearlyKnown(any: Expression) = inequalities.get(any).forall(_.nonEmpty)
-    def cannotFail(any: Expression) = !any.exists {
-      case _: Attribute | _: Literal | _: BinaryComparison | _: And | _: Or | _: Not | _: IsNull | _: IsNotNull => false
-      case _ => true
-    }
-    val late = isNearlyKnown(condition) && conditions.forall(any => isNearlyKnown(any) || cannotFail(any))
+    val late = isNearlyKnown(condition) && conditions.forall(any => isNearlyKnown(any) || Joins.cannotFail(any))
     new Query.Condition(atomsOf(condition).map(1L << _).sum, late)
   }
 

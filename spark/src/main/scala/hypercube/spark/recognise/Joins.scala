@@ -5,6 +5,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.{ExistenceJoin, InnerLike}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern
+import org.apache.spark.sql.types.DateType
 
 /**
  * A tree of inner joins laid flat.
@@ -83,6 +84,14 @@ object Joins extends PredicateHelper {
       case _: PlanExpression[_] | _: Unevaluable => true
       case _ => false
     }
+
+  /** Whether it raises no error on any row, and so needs no other condition before it. */
+  private[recognise] def cannotFail(expression: Expression): Boolean = !expression.exists {
+    case _: Attribute | _: Literal | _: BinaryComparison | _: And | _: Or | _: Not | _: IsNull | _: IsNotNull => false
+    case _: In | _: InSet | _: StringPredicate | _: GetDateField => false
+    case cast: Cast => !Cast.canUpCast(cast.child.dataType, cast.dataType) || cast.child.dataType == DateType
+    case _ => true
+  }
 
   private[recognise] def conjuncts(condition: Expression): Seq[Expression] = splitConjunctivePredicates(condition)
 

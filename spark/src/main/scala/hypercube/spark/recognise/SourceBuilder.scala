@@ -58,6 +58,10 @@ private final class SourceBuilder(val base: LogicalPlan) {
     Source(base, scanned, hint, Selection(atoms, byAtom, made))
   }
 
+  /**
+   * What the scan may skip rows by. Spark rearranges the branches of an OR, which could put a condition before its
+   * guard. So those that can fail follow the OR, as far as every atom has the same ones in the same order.
+   */
   private def hint: Option[Expression] = {
     val each = filters.toSeq.map { case (atom, conditions) =>
       val bounds = derived(atom).flatMap { case (column, Limits(low, high)) =>
@@ -70,9 +74,12 @@ private final class SourceBuilder(val base: LogicalPlan) {
         case IsNotNull(value) => tests.exists(_.exists(_.semanticEquals(value)))
         case _ => true
       }
-      (guarded ++ bounds).reduceOption(And)
+      (guarded ++ bounds).partition(Joins.cannotFail)
     }
-    Option.when(each.forall(_.isDefined))(each.flatten.distinctBy(_.canonicalized).reduce(Or))
+    val safe = each.map(_._1.reduceOption(And))
+    val any = Option.when(safe.forall(_.isDefined))(safe.flatten.distinctBy(_.canonicalized).reduce(Or))
+    val common = each.map(_._2).reduce(_.zip(_).takeWhile { case (one, other) => one.semanticEquals(other) }.map(_._1))
+    (any ++ common).reduceOption(And)
   }
 
   private def implied(conditions: Seq[Expression]): Seq[(Attribute, Limits)] =
