@@ -75,6 +75,20 @@ class ActionsTest {
                         rows -> rows.where("src % 2 = 0")
                                 .union(rows.where("src % 2 = 1"))
                                 .collectAsList()),
+                action("an RDD's union with itself", rows -> {
+                    var rdd = rows.javaRDD();
+                    return rdd.filter(row -> row.getLong(0) % 2 == 0)
+                            .union(rdd.filter(row -> row.getLong(0) % 2 == 1))
+                            .collect();
+                }),
+                action("an RDD's union with itself, as a table", rows -> {
+                    var rdd = rows.javaRDD();
+                    var both = rdd.filter(row -> row.getLong(0) % 2 == 0)
+                            .union(rdd.filter(row -> row.getLong(0) % 2 == 1));
+                    return rows.sparkSession()
+                            .createDataFrame(both, rows.schema())
+                            .collectAsList();
+                }),
                 action(
                         "a product by Spark",
                         rows -> rows.crossJoin(

@@ -7,6 +7,6 @@ import java.io.Serializable;
  *
  * @param seat the task's partition, which all its attempts share
  * @param serial tells attempts apart within one task, which may read several partitions
- * @param execution differs only if a later query asks for the join's output, and not when a lost output is made again
+ * @param execution differs only if another reader asks for the output, and not when a lost output is made again
  */
 public record Attempt(int seat, long task, String executor, long execution, long serial) implements Serializable {}

@@ -15,6 +15,7 @@ import hypercube.spark.site._
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.SQLExecution
 
 /**
  * The way of one block: survey, plan, map, report, join.
@@ -154,6 +155,7 @@ final class Round(session: SparkSession, block: Block, tuning: Tuning, serves: I
     desk.open(id, dispatcher, ended)
     val joining = Joining(
       id,
+      Option(desk.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)),
       ready.plan.query,
       ready.plan.order,
       Cargo.byAtom(ready.plan.query, ready.pass.routing),

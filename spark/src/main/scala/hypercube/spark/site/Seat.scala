@@ -15,16 +15,19 @@ import hypercube.spark.recognise.{Totals, Tuples}
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.execution.SQLExecution
 import org.apache.spark.sql.hypercube.Scheduler
 
 /**
  * What every task of a round's join needs.
  *
+ * @param execution the SQL query that began the round, if one did
  * @param mappedBytes of all the tiles
  * @param cellBytes the most memory that one cell may hold
  */
 final case class Joining(
     round: Int,
+    execution: Option[String],
     query: Query,
     order: JoinOrder,
     cargo: java.util.List[Cargo],
@@ -46,7 +49,7 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
       index,
       task.taskAttemptId(),
       round.server.executor,
-      Seat.execution(task),
+      Seat.reader(task, joining.execution),
       site.serials.incrementAndGet())
 
   private lazy val join = new Join(joining.query, joining.order, this, joining.batchRows)
@@ -137,7 +140,13 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
 
 private object Seat {
 
-  /** One query may make a lost output again under a new stage, so stages tell apart only what is not SQL. */
-  private def execution(task: TaskContext): Long =
-    Option(task.getLocalProperty("spark.sql.execution.id")).fold(-1L - task.stageId())(_.toLong)
+  /**
+   * Equal for a task and whichever redoes it. The round's own query reads each seat once, though it may make a lost
+   * output again under a new stage. Any other program may read a seat from several partitions, and each is a new reading.
+   */
+  private def reader(task: TaskContext, own: Option[String]): Long = {
+    val execution = Option(task.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
+    val partition = if (execution.isDefined && execution == own) 0 else task.partitionId()
+    (execution.fold(-1L - task.stageId())(_.toLong) << 32) + partition
+  }
 }
