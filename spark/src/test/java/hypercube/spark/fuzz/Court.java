@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.sql.RowFactory;
@@ -110,12 +111,12 @@ final class Court implements AutoCloseable {
                 .filter(any -> !any.rows().isEmpty() && !answer.rows().isEmpty())
                 .isPresent();
         boolean mustRun = joined && query.around().equals(Query.ALONE) && !traits.contains("decided by Spark");
-        int rounds = query.mostRounds();
+        int rounds = query.join().rounds();
+        if (outcome.rounds() > rounds && SparksPlan.of(spark, query).cutsABlock()) rounds = query.mostRounds();
         if (outcome.rounds() > rounds || mustRun && outcome.rounds() == 0) {
             return new Failed("wrong rounds", outcome.rounds() + " rounds where " + rounds + " were expected");
         }
-        boolean stoppedEarly = query.form() == Query.Form.SOME && outcome.accuracy() < 1;
-        if (!outcome.keptEstimate() && !stoppedEarly) {
+        if (!outcome.keptEstimate() && !(outcome.accuracy() < 1 && mayStopEarly(query))) {
             return new Failed(
                     "estimate missed",
                     outcome.report().shuffledRows() + " rows after\n"
@@ -129,6 +130,13 @@ final class Court implements AutoCloseable {
         return new Verdict.Agreed(traits);
     }
 
+    /** Spark drops an ORDER BY of constants, and then any rows will do. */
+    private boolean mayStopEarly(Query query) {
+        return query.form() == Query.Form.SOME
+                || query.form() == Query.Form.TOP
+                        && !SparksPlan.of(spark, query).sortsAJoin();
+    }
+
     private static boolean agree(Query query, Answer answer, Answer expected) {
         if (query.form() == Query.Form.SOME) {
             return answer.minus(expected).isEmpty()
@@ -138,16 +146,18 @@ final class Court implements AutoCloseable {
         return query.isOrdered() ? answer.equals(expected) : answer.sorted().equals(expected.sorted());
     }
 
+    /** Spark itself carries a condition across an equality, to rows that it would otherwise never be tested on. */
     private boolean mayRaise(Query query, Throwable error) {
         return isArithmetic(error)
-                && query.join().conditionsAlone().anyMatch(sql -> {
-                    try {
-                        Outcome.pairwise(spark, sql);
-                        return false;
-                    } catch (Exception raised) {
-                        return isArithmetic(raised);
-                    }
-                });
+                && Stream.concat(query.join().conditionsAlone(), Stream.of(query.sql()))
+                        .anyMatch(sql -> {
+                            try {
+                                Outcome.pairwise(spark, sql);
+                                return false;
+                            } catch (Exception raised) {
+                                return isArithmetic(raised);
+                            }
+                        });
     }
 
     private static boolean isArithmetic(Throwable error) {

@@ -1,0 +1,49 @@
+package hypercube.spark.fuzz;
+
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.InnerLike;
+import org.apache.spark.sql.catalyst.plans.logical.Join;
+import org.apache.spark.sql.catalyst.plans.logical.LocalLimit;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Sort;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** What Spark's optimiser makes of a query without the engine. The engine is excused only for what shows here. */
+record SparksPlan(LogicalPlan root) {
+    static SparksPlan of(SparkSession spark, Query query) {
+        spark.conf().set("spark.hypercube.enabled", false);
+        try {
+            return new SparksPlan(spark.sql(query.sql()).queryExecution().optimizedPlan());
+        } finally {
+            spark.conf().unset("spark.hypercube.enabled");
+        }
+    }
+
+    /** Whether a limit, or a join that is not inner, was pushed between two inner joins. */
+    boolean cutsABlock() {
+        return find(SparksPlan::isInner)
+                .flatMap(
+                        join -> join.find(node -> node instanceof LocalLimit || node instanceof Join && !isInner(node)))
+                .anyMatch(SparksPlan::joins);
+    }
+
+    boolean sortsAJoin() {
+        return find(Sort.class::isInstance).anyMatch(SparksPlan::joins);
+    }
+
+    private boolean joins() {
+        return find(SparksPlan::isInner).findAny().isPresent();
+    }
+
+    private Stream<SparksPlan> find(Predicate<LogicalPlan> wanted) {
+        var below = CollectionConverters.asJava(root.children()).stream()
+                .flatMap(child -> new SparksPlan(child).find(wanted));
+        return Stream.concat(Stream.of(this).filter(plan -> wanted.test(plan.root)), below);
+    }
+
+    private static boolean isInner(LogicalPlan node) {
+        return node instanceof Join join && join.joinType() instanceof InnerLike;
+    }
+}
