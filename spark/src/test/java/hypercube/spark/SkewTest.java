@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -18,6 +19,21 @@ class SkewTest {
     private static final int WORKERS = Integer.getInteger("skew.workers", 250);
     private static final int PAYMENTS = 2000 * WORKERS;
     private static final int ACCOUNTS = PAYMENTS / 20;
+
+    /** Payment ids make the rows differ, so that a heavy pair cannot travel as one row and a count. */
+    private static final String TRIANGLE = """
+            SELECT count(*), sum(a.id + b.id + c.id)
+            FROM kept a JOIN kept b ON b.src = a.dst JOIN kept c ON c.src = b.dst AND c.dst = a.src""";
+
+    /** DuckDB joins pairs, so it is kept off the hubs, which have low numbers: it finds each triangle from its greatest account. */
+    private static final String TRIANGLE_FOR_DUCKDB = """
+            WITH pair AS (SELECT src, dst, count(*) AS n, sum(id) AS ids FROM kept GROUP BY ALL),
+                 path AS MATERIALIZED (
+                   SELECT a.src, b.dst, a.n * b.n AS n, a.ids * b.n + a.n * b.ids AS ids,
+                          6 // (1 + (a.src = a.dst)::INT + (b.dst = a.dst)::INT) AS halves
+                   FROM pair a JOIN pair b ON b.src = a.dst WHERE a.src <= a.dst AND b.dst <= b.src)
+            SELECT sum(halves * p.n * c.n) // 2, sum(halves * (p.ids * c.n + p.n * c.ids)) // 2
+            FROM path p JOIN pair c ON c.src = p.dst AND c.dst = p.src""";
 
     /** A payment's two ends, from accounts s and d drawn evenly, and a percentile p. */
     enum Skew {
@@ -77,29 +93,28 @@ class SkewTest {
         var sql = """
                 SELECT count(*), sum(t.id + a.id + v.id)
                 FROM kept t JOIN accounts a ON a.account = t.dst JOIN devices v ON v.account = t.dst""";
-        check(skew, sql, sql);
+        assertEven(skew, run(skew, sql, sql));
     }
 
-    /** If all payees are three accounts, a few dozen payments can be in a triangle, and there is nothing to balance. */
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "THREE_VALUES")
+    @EnumSource
     void triangle(Skew skew) throws SQLException {
-        // Payment ids make the rows differ, so that a heavy pair cannot travel as one row and a count. DuckDB joins
-        // pairs,
-        // so it is kept off the hubs, which have low numbers: it finds each triangle from its greatest account.
-        check(skew, """
-                SELECT count(*), sum(a.id + b.id + c.id)
-                FROM kept a JOIN kept b ON b.src = a.dst JOIN kept c ON c.src = b.dst AND c.dst = a.src""", """
-                WITH pair AS (SELECT src, dst, count(*) AS n, sum(id) AS ids FROM kept GROUP BY ALL),
-                     path AS MATERIALIZED (
-                       SELECT a.src, b.dst, a.n * b.n AS n, a.ids * b.n + a.n * b.ids AS ids,
-                              6 // (1 + (a.src = a.dst)::INT + (b.dst = a.dst)::INT) AS halves
-                       FROM pair a JOIN pair b ON b.src = a.dst WHERE a.src <= a.dst AND b.dst <= b.src)
-                SELECT sum(halves * p.n * c.n) // 2, sum(halves * (p.ids * c.n + p.n * c.ids)) // 2
-                FROM path p JOIN pair c ON c.src = p.dst AND c.dst = p.src""");
+        var outcome = run(skew, TRIANGLE, TRIANGLE_FOR_DUCKDB);
+        // If all payees are three accounts, a few dozen payments can be in a triangle, and there is nothing to balance.
+        if (skew != Skew.THREE_VALUES) assertEven(skew, outcome);
     }
 
-    private void check(Skew skew, String sql, String oracle) throws SQLException {
+    /** Here every payment can be in a triangle, one of whose three variables has three values. */
+    @Test
+    void triangleOverThreeValues() throws SQLException {
+        var sql = """
+                SELECT count(*), sum(a.id + b.id + c.id)
+                FROM kept a JOIN kept b ON b.src = a.src JOIN kept c ON c.id = b.id AND c.dst = a.dst""";
+        assertEven(Skew.THREE_VALUES, run(Skew.THREE_VALUES, sql, sql));
+    }
+
+    /** Checks the answer, and that handling the skew has not made the busiest cell larger. */
+    private Outcome run(Skew skew, String sql, String oracle) throws SQLException {
         var spark = LocalSpark.session(Map.of("spark.hypercube.workers", WORKERS));
         Answer expected;
         try (var duckDb = new DuckDb(LocalSpark.CORES)) {
@@ -109,25 +124,26 @@ class SkewTest {
         var handled = Outcome.of(spark, sql).assertAnswer(expected).assertOneRound();
         spark.conf().set("spark.hypercube.skew", false);
         var ignored = Outcome.of(spark, sql).assertAnswer(expected).assertOneRound();
+        double most = handled.figure("worker_rows_max");
+        double mostIfIgnored = ignored.figure("worker_rows_max");
+        var figures =
+                "%s: the busiest has %,.0f rows, and %,.0f with skew handling off".formatted(skew, most, mostIfIgnored);
+        System.out.println(figures);
+        assertTrue(most <= mostIfIgnored, figures);
+        return handled;
+    }
 
+    private static void assertEven(Skew skew, Outcome handled) {
         var occupied = handled.report().blocks().get(0).cellRows().stream()
                 .filter(rows -> rows > 0)
                 .mapToLong(Long::longValue)
                 .summaryStatistics();
         double imbalance = occupied.getMax() / occupied.getAverage();
-        var figures =
-                "%s: %d of %d workers occupied; the busiest has %,d rows, %.2f times their mean (%,.0f with skew handling off)"
-                        .formatted(
-                                skew,
-                                occupied.getCount(),
-                                WORKERS,
-                                occupied.getMax(),
-                                imbalance,
-                                ignored.figure("worker_rows_max"));
+        var figures = "%s: %d of %d workers occupied; the busiest has %.2f times their mean"
+                .formatted(skew, occupied.getCount(), WORKERS, imbalance);
         System.out.println(figures);
         assertTrue(imbalance <= 1.25, figures);
         assertTrue(occupied.getCount() >= 0.7 * WORKERS, figures);
-        assertTrue(handled.figure("worker_rows_max") <= ignored.figure("worker_rows_max"), figures);
     }
 
     private void createTables(Skew skew, DuckDb duckDb, SparkSession spark) throws SQLException {
