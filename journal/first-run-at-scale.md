@@ -12,8 +12,8 @@ The tests passed on one machine. Then the night and the fuzzer ran on 64 one-cor
 ## One wrong answer in 112,000
 
 Of 112,000 fuzzed queries, 111,969 agreed with the reference (95,025 of them with rows), and 26 were undefined. Three shuffled less
-than their estimate, because a `LIMIT` stopped early. One raised an overflow in an inferred filter where Spark raised none (seed
-17800787; not fixed). **One gave a wrong answer** (seed 17603504), with sharing on, like [seed 621666](fuzzing.md) on one machine.
+than their estimate, because a `LIMIT` stopped early. One raised an overflow in an inferred filter (seed 17800787), as it later turned
+out that Spark does too. **One gave a wrong answer** (seed 17603504), with sharing on, like [seed 621666](fuzzing.md) on one machine.
 
 The cache of splits had two ways to keep a split with rows missing:
 
@@ -25,4 +25,4 @@ Both are gone. The cache gathers a split privately and publishes it under a lock
 resident table are also counted, and a copy that has the wrong number is scanned again.
 
 The wrong guess was that a standard concurrent collection needs no suspicion. The link from these races to the two seeds is by
-reading the code, not by replay, and only 20,000 queries have been fuzzed since, without a failure: too few to show a race this rare.
+reading the code, not by replay. [102,000 queries have been fuzzed since](fuzzing.md), without a wrong answer.

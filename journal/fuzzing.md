@@ -52,6 +52,23 @@ with a band, `ORDER BY ALL LIMIT 7`, `spark.hypercube.share` on, 12 workers and 
 printed the two answers, so we do not know which rows differed. The same seed then agreed 1,176 times on that commit, so
 the cause is a race or a rare state. [Two races in the cache of splits](first-run-at-scale.md) would explain it, and were fixed later.
 
+## 102,000 more, after the cache was mended
+
+At `289fe43`, with every check on:
+
+| Queries | Agreed | Of those, not empty | Undefined | Failed | Wrong answers |
+|--:|--:|--:|--:|--:|--:|
+| 102,000 | 101,980 | 86,377 | 17 | 3 | 0 |
+
+All three (seeds 40301901, 40305031, 40412026) shuffled *less* than their estimate. They order by a constant, Spark drops that
+sort, and the `LIMIT` then stops the join early. The fuzzer now excuses this only where Spark's own plan has no sort.
+
+At the earlier rate of one in 100,000, a clean run of this length would happen by chance one time in three. So a second reader went
+through the cache, the passes and the fetch looking for races, and wrote `CrowdedCacheTest`: eight analysts share tables whose
+splits have several pieces, while Spark evicts at random every 20 ms and tables push each other out. 1,000 fuzzed queries were
+also run with 60% of the cached splits ignored at each pass. Neither gave a wrong answer, and no race was found. The reading did
+find two bugs that are no races, and that the fuzzer does not draw; they are the last two below.
+
 ## What it found, and what it did not
 
 The wrong guess was that the bugs would be in the routing, the bands or the kernel. None was traced there. Every known bug
@@ -67,6 +84,9 @@ was where the engine meets Spark, and was found by a query written by hand to hu
 | A join in a recursive `WITH` was planned before its input existed | Internal error | `around.sql` |
 | `x IN (subquery) OR ...` could not be named among the fallbacks | Error, even with the engine off | `around.sql` |
 | Spark's nested loops read a block's output many times | `SLACK_EXHAUSTED` | `ActionsTest` |
+| `rdd.union(rdd)` reads each seat twice in one stage, which was taken for redoing lost work | `SLACK_EXHAUSTED` | `ActionsTest` |
+| The threads of a pass are no tasks, so they ran without the session's settings, such as the legacy parser of times | **Wrong answer**: 0 rows for 50 | `SharedColumnsTest` |
+| A scan for two atoms filters by the OR of their conditions, and Spark moved a common one ahead of its guards | Division by zero | `inputs.sql` |
 
 The fuzzer's tables are too small for threads to race, and it draws only the SQL that its author thought of. A large
 count shows that the routing is right; it does not show that the extension is.
@@ -103,7 +123,7 @@ Once each, on 6 threads of a busy machine, with equal results (`DataFramesTest` 
 
 ## Left as it is
 
-- `rdd.union(rdd)` of one join's RDD reads each partition twice within a stage, and is refused with `SLACK_EXHAUSTED`.
-  The union of DataFrames works.
+- One task that reads a partition of a join's RDD twice, as `rdd.zip(rdd)` does, fails. Cache the RDD first.
 - A condition that overflows on some pair of rows may raise its error in one order of joining and not in another, as in
-  Spark itself. The fuzzer counts such a query as undefined.
+  Spark itself. The fuzzer counts such a query as undefined. Seed 17800787 was taken for a bug in our derived filters, but
+  the filter that overflows is one that Spark infers, and Spark's own plan raises the same error.

@@ -38,7 +38,3 @@ implementation that could disagree. It costs 8 bytes a row for a hashed key.
   took two `VALUES` lists that differed only in -0.0 for one table. The independent tests found both.
 - Spark writes constants into generated code, so every variant of a night's query was compiled anew on every executor. Ours are
   passed by reference.
-
-## Left alone
-
-`rdd.union(rdd)` on a join's own RDD reads each partition twice within one stage, and fails with `SLACK_EXHAUSTED`.
