@@ -34,7 +34,6 @@ public final class SparkSettings {
                 // Losing executors is no reason to give up on their gateway.
                 .set("spark.deploy.maxExecutorRetries", -1)
                 .set("spark.deploy.retainedApplications", 10)
-                .set("spark.dead.worker.persistence", 360)
                 .set("spark.master.rest.enabled", false)
                 .set("spark.worker.timeout", layout.patience().toSeconds())
                 .set("spark.worker.cleanup.enabled", true)

@@ -57,7 +57,7 @@ public final class MasterDaemon implements Daemon {
         NotYet.unless(peers.haveLeader(Role.ZOOKEEPER), "ZooKeeper has no leader");
         return new Launch(site, Role.MASTER)
                 .of(
-                        "org.apache.spark.deploy.master.Master",
+                        "org.apache.spark.deploy.master.hypercube.SteadyMaster",
                         "--host",
                         site.machine().address(),
                         "--port",
