@@ -13,6 +13,14 @@ public enum Setting {
     HTTP_PORT("gateway.httpPort", "15003", "The port for `/ready`, `/metrics` and the other gateways."),
     PEERS("gateway.peers", "", "The `host:httpPort` of every gateway, with commas between."),
     MACHINES("gateway.machines", "1", "How many machines of the cluster run a worker."),
+    PATIENCE(
+            "gateway.patience",
+            "12s",
+            "How long an executor may be silent. A full collection on one busy core must stay within it."),
+    WITNESS_PORT(
+            "gateway.witnessPort",
+            "",
+            "A web server's port on every machine. If that is silent too, an executor is given up in a third of the time."),
     SECURE("gateway.secure", "", "Whether clients need TLS and a token. Unless set, true on any address but loopback."),
     TLS_CERTIFICATE("gateway.tls.certificate", "", "A PEM file with the gateway's certificate chain."),
     TLS_KEY("gateway.tls.key", "", "A PEM file with the certificate's key, in PKCS #8."),

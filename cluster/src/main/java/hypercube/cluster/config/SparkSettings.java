@@ -62,9 +62,10 @@ public final class SparkSettings {
                 // executor starts two folders below its worker's.
                 .set("spark.executor.memory", layout.sizes().workerMebibytes().orElse(1024) + "m")
                 .set("spark.executor.extraJavaOptions", "@../../" + EXECUTOR_OPTIONS)
-                .time("spark.executor.heartbeatInterval", patience.dividedBy(10))
+                .time("spark.executor.heartbeatInterval", patience.dividedBy(2))
+                .set("spark.hypercube.gateway.witnessPort", layout.port(Port.NODE))
                 .time(
-                        "spark.storage.blockManagerHeartbeatTimeoutMs",
+                        "spark.hypercube.gateway.patience",
                         patience.multipliedBy(12).dividedBy(10))
                 .time(
                         "spark.shuffle.io.connectionTimeout",

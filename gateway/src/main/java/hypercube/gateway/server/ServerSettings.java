@@ -1,16 +1,15 @@
 package hypercube.gateway.server;
 
+import hypercube.gateway.pulse.PulsePlugin;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.spark.SparkConf;
 
 /** Where a gateway departs from Spark's defaults, unless its file says otherwise. */
 final class ServerSettings {
-    /** A silent executor is given up after 12 s, which a full collection on one busy core still stays within. */
     private static final Map<String, String> TIME_OUTS = Map.of(
-            "spark.executor.heartbeatInterval", "1s",
-            "spark.storage.blockManagerHeartbeatTimeoutMs", "12s",
-            "spark.network.timeoutInterval", "1s",
+            // Spark would judge silence by a clock that may jump. The roll call does it instead.
+            "spark.storage.blockManagerHeartbeatTimeoutMs", "36500d",
             "spark.network.timeout", "30s",
             "spark.shuffle.io.connectionTimeout", "12s",
             "spark.shuffle.io.connectionCreationTimeout", "4s",
@@ -35,6 +34,9 @@ final class ServerSettings {
     static SparkConf addTo(SparkConf conf) {
         TIME_OUTS.forEach(conf::setIfMissing);
         CONNECT.forEach(conf::setIfMissing);
+        if (!conf.get("spark.master", "local").startsWith("local")) {
+            conf.set("spark.plugins", PulsePlugin.class.getName() + "," + conf.get("spark.plugins", ""));
+        }
         // Spark would count an executor that has hung up as alive for 5 s, in the hope of hearing why it died.
         return conf.setIfMissing("spark.standalone.executorRemoveDelayOnDisconnection", "200ms")
                 .setIfMissing("spark.log.level", "WARN")

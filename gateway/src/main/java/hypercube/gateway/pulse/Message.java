@@ -1,0 +1,19 @@
+package hypercube.gateway.pulse;
+
+import java.io.Serializable;
+import java.util.List;
+
+/** What passes between a {@link Pulse} and the {@link RollCall}. */
+sealed interface Message extends Serializable {
+    /** An executor, and where it serves its blocks. */
+    record Address(String executor, String host, int port) implements Serializable {}
+
+    /** @param heard how many dismissals it has been told of; negative if it is new, and need hear of none */
+    record Beat(Address from, long freeBytes, int heard) implements Message {}
+
+    /** The answer to a beat: the dismissals that are new to it, and how many there have been. */
+    record News(List<Address> dismissed, int total) implements Message {}
+
+    /** Its disk is full, and its files take up {@code heldBytes}. The answer says whether it should go. */
+    record MayLeave(String executor, long heldBytes) implements Message {}
+}

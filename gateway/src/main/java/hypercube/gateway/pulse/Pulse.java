@@ -1,0 +1,75 @@
+package hypercube.gateway.pulse;
+
+import hypercube.gateway.Setting;
+import hypercube.gateway.pulse.Message.Address;
+import hypercube.gateway.pulse.Message.Beat;
+import hypercube.gateway.pulse.Message.MayLeave;
+import hypercube.gateway.pulse.Message.News;
+import java.io.File;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.FileUtils;
+import org.apache.spark.ExceptionFailure;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskFailedReason;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.executor.ExecutorExitCode;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An executor's side of the {@link RollCall}: it shows that it lives, hears who does not, and leaves if it cannot write. */
+final class Pulse implements ExecutorPlugin {
+    private static final Logger LOG = LoggerFactory.getLogger(Pulse.class);
+
+    private PluginContext gateway;
+    private Address here;
+    private List<File> folders;
+    private int heard = -1;
+
+    @Override
+    public void init(PluginContext context, Map<String, String> extra) {
+        var blocks = SparkEnv.get().blockManager();
+        gateway = context;
+        here = new Address(
+                context.executorID(),
+                blocks.blockManagerId().host(),
+                blocks.blockManagerId().port());
+        folders = List.of(blocks.diskBlockManager().localDirs());
+        long beatMillis = Setting.PATIENCE.duration(context.conf()).toMillis() / Roll.LOOKS * Roll.BEAT;
+        Executors.newSingleThreadScheduledExecutor(RollCall.THREADS)
+                .scheduleWithFixedDelay(this::beat, 0, beatMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Spark would give the task back to the same full disk until it had failed too often. An executor that leaves is
+     * only a lost worker, which every query survives; and its exit code tells the master to let the machine rest.
+     */
+    @Override
+    public synchronized void onTaskFailed(TaskFailedReason reason) {
+        if (reason instanceof ExceptionFailure && reason.toErrorString().contains("No space left on device")) {
+            try {
+                long held = folders.stream().mapToLong(FileUtils::sizeOf).sum();
+                if (gateway.ask(new MayLeave(here.executor(), held)).equals(true)) {
+                    folders.forEach(FileUtils::deleteQuietly);
+                    Runtime.getRuntime().halt(ExecutorExitCode.DISK_STORE_FAILED_TO_CREATE_DIR());
+                }
+            } catch (Exception e) {
+                LOG.warn("The disk is full, and it is not known whether others have room: {}", e.toString());
+            }
+        }
+    }
+
+    private void beat() {
+        try {
+            long free = folders.stream().mapToLong(File::getUsableSpace).min().orElseThrow();
+            var news = (News) gateway.ask(new Beat(here, free, heard));
+            heard = news.total();
+            news.dismissed().forEach(Lines::hangUp);
+        } catch (Exception e) {
+            LOG.warn("The gateway does not answer: {}", e.toString());
+        }
+    }
+}
