@@ -27,6 +27,17 @@
       </exclusions>
     </dependency>
     <dependency>
+      <groupId>hypercube</groupId>
+      <artifactId>hypercube-gateway</artifactId>
+      <version>${project.version}</version>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>org.apache.hadoop</groupId>
       <artifactId>hadoop-hdfs</artifactId>
       <version>${hadoop.version}</version>

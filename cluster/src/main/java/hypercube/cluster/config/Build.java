@@ -1,5 +1,6 @@
 package hypercube.cluster.config;
 
+import hypercube.gateway.pulse.Witness;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,10 +38,15 @@ public record Build(Path root, Path folder) {
         }
     }
 
-    /** This module's own jar comes too, for {@link OwnAddressSockets}. */
+    /** Two jars of ours come too, for {@link OwnAddressSockets}. */
     String hdfsClassPath() throws IOException {
-        var ours =
-                Build.class.getProtectionDomain().getCodeSource().getLocation().getPath();
-        return jarsIn(folder.resolve("hdfs")) + File.pathSeparator + lib().resolve(new File(ours).getName());
+        return String.join(
+                File.pathSeparator, jarsIn(folder.resolve("hdfs")), jarOf(Build.class), jarOf(Witness.class));
+    }
+
+    private String jarOf(Class<?> ours) {
+        var jar = new File(
+                ours.getProtectionDomain().getCodeSource().getLocation().getPath());
+        return lib().resolve(jar.getName()).toString();
     }
 }

@@ -1,20 +1,52 @@
 package hypercube.cluster.config;
 
+import hypercube.gateway.pulse.Witness;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import javax.net.SocketFactory;
+import org.apache.hadoop.conf.Configurable;
+import org.apache.hadoop.conf.Configuration;
 
 /**
  * Makes an HDFS daemon call out from the address on which it listens.
  *
  * <p>A NameNode knows a DataNode by the address that its calls come from. Left to the kernel, that is 127.0.0.1 for all
  * machines of a local cluster, and perhaps the wrong interface on a real machine that has several.
+ *
+ * <p>Every connection of HDFS's begins here, so this is also where {@link Pipelines} learns of them.
  */
-public final class OwnAddressSockets extends SocketFactory {
+public final class OwnAddressSockets extends SocketFactory implements Configurable {
     static final String ADDRESS_PROPERTY = "hypercube.address";
+    static final String DATANODE_PORT = "hypercube.datanode.port";
+    static final String WITNESS_PORT = "hypercube.witness.port";
+    static final String WITNESS_MILLIS = "hypercube.witness.millis";
+
+    private static Pipelines pipelines;
+
+    private Configuration conf;
+
+    @Override
+    public void setConf(Configuration conf) {
+        this.conf = conf;
+    }
+
+    @Override
+    public Configuration getConf() {
+        return conf;
+    }
+
+    private static synchronized Pipelines pipelines(Configuration conf) {
+        if (pipelines == null) {
+            var timeout = Duration.ofMillis(conf.getLong(WITNESS_MILLIS, 0));
+            pipelines =
+                    new Pipelines(conf.getInt(DATANODE_PORT, 0), new Witness(conf.getInt(WITNESS_PORT, 0), timeout));
+        }
+        return pipelines;
+    }
 
     /** Hadoop needs a socket that has a channel. In a process that has not named its address, the kernel chooses. */
     @Override
@@ -24,6 +56,7 @@ public final class OwnAddressSockets extends SocketFactory {
         if (address != null) {
             socket.bind(new InetSocketAddress(address, 0));
         }
+        pipelines(conf).watch(socket.getChannel());
         return socket;
     }
 
