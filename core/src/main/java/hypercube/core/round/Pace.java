@@ -1,0 +1,83 @@
+package hypercube.core.round;
+
+import java.util.Comparator;
+import java.util.Optional;
+
+/** How fast slices have gone, and so which lot is far enough behind to be worth fetching a second time. */
+final class Pace {
+    private static final long WORTH_HELPING_MILLIS = 2_000;
+    private static final long URGENT_MILLIS = 10_000;
+    private static final double MOSTLY_DONE = 0.6;
+
+    private final Placement.Cluster cluster;
+    private final Slack slack;
+    private final long[] cellMillis;
+    private final int slices;
+    private int finishedSlices;
+    private long usualFetchMillis;
+    private long longestLotMillis;
+    private long startedMillis;
+
+    Pace(Placement.Cluster cluster, Slack slack) {
+        this.cluster = cluster;
+        this.slack = slack;
+        this.cellMillis = new long[slack.lots().cellRows().length];
+        this.slices = slack.lots().slices();
+    }
+
+    long[] cellMillis() {
+        return cellMillis;
+    }
+
+    double progress() {
+        return slack.seats().unsealed() == 0 ? 1 : Math.min(1, (double) finishedSlices / Math.max(1, slices));
+    }
+
+    /** The first call starts the clock. */
+    void start() {
+        startedMillis = startedMillis == 0 ? cluster.millis() : startedMillis;
+    }
+
+    /** The longer a round has run, the less often an idle task need ask. */
+    Answer waitAWhile() {
+        return new Answer.Wait(Math.min(500, 5 + (cluster.millis() - startedMillis) / 100));
+    }
+
+    void finished(Worker worker, Lot lot) {
+        long millis = cluster.millis() - worker.sinceMillis;
+        cellMillis[lot.cell] += millis;
+        finishedSlices++;
+        if (lot.waiting.isEmpty()) {
+            longestLotMillis = Math.max(longestLotMillis, cluster.millis() - lot.startedMillis + 1);
+        }
+        if (worker.fetching) {
+            usualFetchMillis = usualFetchMillis == 0 ? millis + 1 : (7 * usualFetchMillis + millis) / 8 + 1;
+        } else {
+            lot.sliceMillis += millis;
+            lot.timedSlices++;
+        }
+    }
+
+    /** The lot that is furthest behind, if help from that executor would pay and leaves enough for a loss. */
+    Optional<Lot> neediest(String executor) {
+        long affordable = slack.forHelpFrom(executor);
+        return slack.lots().attended().stream()
+                .filter(lot -> lot.rows() <= affordable && (lot.rows() <= slack.spare() || isUrgent(lot)))
+                .filter(lot -> millisLeft(lot) > Math.max(WORTH_HELPING_MILLIS, 2 * usualFetchMillis))
+                .max(Comparator.comparingLong(this::millisLeft))
+                .filter(lot -> lot.rows() <= slack.afterOrphans());
+    }
+
+    /** Being long is not enough: most work must be done, and the lot far slower than any that has ended. */
+    private boolean isUrgent(Lot lot) {
+        return progress() > MOSTLY_DONE
+                && longestLotMillis > 0
+                && millisLeft(lot) > Math.max(URGENT_MILLIS, 2 * longestLotMillis);
+    }
+
+    private long millisLeft(Lot lot) {
+        long overdue = cluster.millis() - lot.startedMillis - 2 * usualFetchMillis;
+        long each = lot.timedSlices > 0 ? lot.sliceMillis / lot.timedSlices : usualFetchMillis > 0 ? overdue : 0;
+        return each * lot.waiting.size() / lot.workers;
+    }
+}

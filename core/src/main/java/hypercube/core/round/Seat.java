@@ -1,0 +1,22 @@
+package hypercube.core.round;
+
+import java.util.List;
+
+/** One partition of the join's output. Once it is sealed, every attempt at it gives the same slices. */
+final class Seat {
+    Worker owner;
+    List<Taken> sealed;
+
+    /** What repeating it would fetch. */
+    long sealedRows;
+
+    /** The attempt whose output stands, as far as is known here. */
+    Attempt sealer;
+
+    /** When its attempts began to decline, or 0. */
+    long decliningMillis;
+
+    boolean isFresh() {
+        return sealed == null && (owner == null || owner.taken.isEmpty());
+    }
+}
