@@ -15,6 +15,8 @@ from pathlib import Path
 import catalogue
 import ledger
 import nemesis
+import stalls
+import succession
 import workload
 from checker import verdict
 from clients.traffic import Traffic
@@ -59,6 +61,11 @@ def parser():
     options.add_argument("--seconds", type=float, required=True)
     command(check).add_argument("records", type=Path, nargs="+")
     command(ledger_, clients, lab)
+    command(succession_, clients, lab)
+    options = command(stalls_, clients, lab)
+    options.add_argument("--victim", help="a machine (default: the last, which only works)")
+    options.add_argument("--losses", nargs="+", choices=catalogue.KINDS, metavar="KIND", default=stalls.LOSSES)
+    options.add_argument("--activities", nargs="+", choices=stalls.ACTIVITIES, default=list(stalls.ACTIVITIES))
     command(selftest)
     return top
 
@@ -98,6 +105,19 @@ def ledger_(options):
     """Hold the ledger against the bytes that the kernel counts."""
     with running_cluster(options) as (lab, _):
         return ledger.agrees_with_kernel(lab)
+
+
+def succession_(options):
+    """Depose the leading master, and see that every executor lives on."""
+    with running_cluster(options) as (lab, _):
+        return succession.keeps_executors(lab)
+
+
+def stalls_(options):
+    """Measure how long queries stand still when one machine is lost."""
+    with running_cluster(options) as (lab, _):
+        stalls.report(lab, options.victim or list(lab.machines)[-1], options.losses, options.activities)
+    return True
 
 
 def selftest(_):

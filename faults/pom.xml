@@ -35,6 +35,16 @@
                 </configuration>
               </execution>
               <execution>
+                <id>succession</id>
+                <phase>integration-test</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <commandlineArgs>succession --machines 4 --transfers 100000</commandlineArgs>
+                </configuration>
+              </execution>
+              <execution>
                 <id>short-run</id>
                 <phase>integration-test</phase>
                 <goals>
