@@ -88,9 +88,7 @@ class Nemesis:
                 with self._striking(step.companion, faults):
                     time.sleep(max(1, end - time.time()))
             time.sleep(max(0, end - time.time()))
-        recovered = self._recovery(
-            self.cluster.wait_until_whole if step.kind in LOSES_DATA else self.cluster.wait_until_all_serve
-        )
+        recovered = self._recovery()
         for fault in faults:
             fault.recovered = recovered
             self.recorder.fault(fault)
@@ -119,15 +117,15 @@ class Nemesis:
         just_saved = any(time.time() - 0.5 < one.ended < math.inf for one in saved)
         return sorted({f"{one.kind} {one.phase}" for one in flying} | ({"load acknowledged"} if just_saved else set()))
 
-    def _recovery(self, mended):
-        """When the cluster is mended, and has answered a query that was sent after the fault was undone."""
+    def _recovery(self):
+        """When the cluster is whole, and has answered a query that was sent after the fault was undone."""
         healed = time.time()
 
         def answered():
             return any(one.kind == "query" and one.began > healed and one.complete for one in self.recorder.requests)
 
         with contextlib.suppress(Missed):
-            if mended() and observe(answered, "no answer", HANG_SECONDS):
+            if self.cluster.wait_until_whole() and observe(answered, "no answer", HANG_SECONDS):
                 return time.time()
         print(f"The cluster did not recover: {self.cluster.latest.get('problems')}")
         return math.inf

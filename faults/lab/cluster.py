@@ -75,24 +75,18 @@ class Cluster:
     def gateways(self):
         return [url.removeprefix("sc://") for url in self.latest["gateways"]]
 
+    def gateways_on(self, name):
+        return [one for one in self.gateways() if one.partition(":")[0] == self.network.addresses[name]]
+
     def wait_until_whole(self):
-        return self._wait(lambda status: status.get("whole"))
-
-    def wait_until_all_serve(self):
-        """Whole, but for blocks that are still being copied."""
-        return self._wait(
-            lambda status: status.get("ready") and all("lack a copy" in one for one in status["problems"])
-        )
-
-    def _wait(self, condition):
-        """Starts any supervisor that has ended, as the systemd unit does."""
+        """Until every daemon serves and every block has its copies. Starts any supervisor that has ended, as systemd does."""
         deadline = time.time() + HANG_SECONDS
         while time.time() < deadline:
             for machine in self.machines.values():
                 if not machine.running():
                     machine.start()
             self.latest = self._command("status")
-            if condition(self.latest):
+            if self.latest.get("whole"):
                 return True
             time.sleep(1.5)
         return False
