@@ -47,7 +47,8 @@ class Scene:
 
     def blow(self, evidence, costs=None, victim=None):
         lost = "worker" if self.cluster.only_works(self.machine.name) else "machine"
-        return Fault("", victim or self.machine.name, costs or lost, evidence)
+        gateways = self.cluster.gateways_on(self.machine.name) if costs is None else []
+        return Fault("", victim or self.machine.name, costs or lost, evidence, gateways=gateways)
 
 
 def fault(needs=None, weight=1, lingers=True):
@@ -90,7 +91,7 @@ def executors(scene):
 
 
 def daemon(scene):
-    """A daemon of a random role: the leader, or the gateway in use, where there is one."""
+    """A daemon of a random role, and the loss of it: the leader, or the gateway in use, where there is one."""
     role = scene.dice.choice(DAEMONS)
     candidates = scene.cluster.processes(role=role)
     in_use = scene.traffic.connect.gateway.partition(":")[0]
@@ -98,7 +99,9 @@ def daemon(scene):
     if not candidates:
         raise Missed(f"no {role} was running")
     chosen = scene.dice.choice(first or candidates)
-    return chosen["pid"], "worker" if role == "worker" else "machine", f"{chosen['machine']} {role}"
+    gateways = scene.cluster.gateways_on(chosen["machine"]) if role == "gateway" else []
+    costs = "worker" if role == "worker" else "machine"
+    return chosen["pid"], Fault("", f"{chosen['machine']} {role}", costs, "", gateways=gateways)
 
 
 @fault(weight=4, lingers=False)
@@ -114,15 +117,15 @@ def freeze_executor(scene):
 
 @fault(weight=3, lingers=False)
 def kill_daemon(scene):
-    pid, costs, victim = daemon(scene)
-    yield scene.blow(f"process {processes.kill([pid])} is gone", costs, victim)
+    pid, loss = daemon(scene)
+    yield dataclasses.replace(loss, evidence=f"process {processes.kill([pid])} is gone")
 
 
 @fault(weight=2)
 def freeze_daemon(scene):
-    pid, costs, victim = daemon(scene)
+    pid, loss = daemon(scene)
     with processes.frozen([pid]):
-        yield scene.blow(f"process {pid} is stopped", costs, victim)
+        yield dataclasses.replace(loss, evidence=f"process {pid} is stopped")
 
 
 @fault(weight=2)
@@ -190,7 +193,7 @@ def full_disk(scene):
     try:
         disk.fill()
         with repeating(disk.fill, 0.2):
-            yield scene.blow("writes fail with ENOSPC", "more")
+            yield scene.blow("writes fail with ENOSPC")
     finally:
         disk.ballast.unlink()
 
@@ -249,7 +252,7 @@ def corrupt_blocks(scene):
                 flipped += 1
         if not flipped:
             raise Missed("the machine stored no block")
-        yield scene.blow(f"{flipped} HDFS replicas have a wrong byte", "more")
+        yield scene.blow(f"{flipped} HDFS replicas have a wrong byte")
 
 
 @fault(weight=2, lingers=False)

@@ -47,6 +47,8 @@ class Fault:
 
     `evidence` shows that it really struck, and `phases` is what the requests in flight were doing. `recovered` is when
     the cluster was whole and had answered again, and is infinite if that never happened.
+
+    `gateways` are those that the victim runs, as HOST:PORT; None if that was not recorded.
     """
 
     kind: str
@@ -57,6 +59,7 @@ class Fault:
     struck: float = math.inf
     healed: float = math.inf
     recovered: float = math.inf
+    gateways: list = None
 
     def __str__(self):
         return f"{self.kind} of {self.victim} at {clock(self.struck)}"

@@ -212,6 +212,25 @@ class Story(unittest.TestCase):
         self.fail_with("late", "failed", 1)
         self.assertBreaks("losing_one_worker_fails_no_query")
 
+    def fail_by_losing(self, gateways):
+        self.requests["early"].sent["gateway"] = "m1:15002"
+        self.fail_with("early", "failed", 1)
+        shutil.rmtree(self.folder / "results/early")
+        self.faults.append(Fault("kill_machine", "some", "machine", "gone", [], 21, 22, 23, gateways))
+
+    def test_a_query_may_fail_with_its_gateway(self):
+        self.fail_by_losing(["m1:15002"])
+        self.assertEqual(set(), self.broken())
+
+    def test_a_query_that_another_gateways_machine_fails(self):
+        self.fail_by_losing(["m3:15002"])
+        self.assertBreaks("losing_another_machine_than_its_gateway_fails_no_query")
+
+    def test_a_query_that_one_machine_fails_just_after_another_is_back(self):
+        self.fail_by_losing([])
+        self.faults.append(Fault("kill_machine", "m2", "machine", "gone", [], 18, 19, 20.5, []))
+        self.assertBreaks("losing_another_machine_than_its_gateway_fails_no_query")
+
     def test_a_night_that_one_machine_fails(self):
         self.fail_with("night", "failed", 1)
         self.faults.append(Fault("kill_machine", "m1", "machine", "gone", [], 61, 62, 63))

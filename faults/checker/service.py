@@ -37,6 +37,33 @@ def losing_one_worker_fails_no_query(case):
             yield f"{label} met only {faults[0]}: {why}"
 
 
+def failed_queries(case):
+    """As (label, reason, its gateway if that is known, when it began, the faults at the time)."""
+    for request in case.history.of("query"):
+        if request.outcome not in ("complete", "killed", "hung"):
+            faults = cluster_faults(case, request.began, request.ended)
+            yield request, reason(request), request.sent.get("gateway"), request.began, faults
+    for label, began, ended, run in night_runs(case.history):
+        faults = case.history.faults_between(began, ended if run.get("seconds") else math.inf)
+        if run.get("error"):
+            yield label, run["error"], run.get("gateway"), began, faults
+
+
+def spares(fault, gateway):
+    """Whether the fault took one machine at most, and surely not the gateway's."""
+    if fault.costs != "machine":
+        return fault.costs == "worker"
+    return fault.gateways is not None and (gateway not in fault.gateways if gateway else not fault.gateways)
+
+
+def losing_another_machine_than_its_gateway_fails_no_query(case):
+    """A fault that was undone before the query began is not a second one, even if the cluster was still mending."""
+    for label, why, gateway, began, faults in failed_queries(case):
+        met = [fault for fault in faults if fault.healed >= began]
+        if faults and len(met) <= 1 and all(spares(fault, gateway) for fault in faults):
+            yield f"{label} met only {(met or faults)[-1]}: {why}"
+
+
 def losing_one_machine_fails_no_night(case):
     for kind, label, why, faults in failures(case):
         if kind == "night" and len(faults) == 1 and faults[0].costs in ("worker", "machine"):
@@ -70,6 +97,7 @@ def nothing_hangs(case):
 CHECKS = (
     nothing_fails_without_a_fault,
     losing_one_worker_fails_no_query,
+    losing_another_machine_than_its_gateway_fails_no_query,
     losing_one_machine_fails_no_night,
     failures_are_reported_as_documented,
     nothing_hangs,

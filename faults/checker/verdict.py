@@ -66,6 +66,12 @@ def print_coverage(histories):
         for history in histories
         for query in history.of("query")
     )
+    spared = sum(
+        len(faults) == 1 and faults[0].costs == "machine" and service.spares(faults[0], query.sent.get("gateway"))
+        for history in histories
+        for query in history.of("query")
+        for faults in [history.faults_between(query.began, query.ended)]
+    )
     ratios = [rows / estimate for history in histories for *_, rows, estimate in estimates.ledgers(history) if estimate]
-    print(f"{alone} queries met the loss of one worker alone")
+    print(f"{alone} queries met the loss of one worker alone, and {spared} that of a coordinator other than their gateway")
     print(f"shuffled rows were at most {max(ratios, default=0):.2f} times the estimate")
