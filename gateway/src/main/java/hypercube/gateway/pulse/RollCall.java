@@ -69,8 +69,12 @@ final class RollCall implements DriverPlugin {
     }
 
     private void askAbout(Address suspect) {
-        if (witness.orElseThrow().isSilent(suspect.host()) && roll.standsOut(suspect.executor())) {
-            dismiss(suspect.executor(), "its whole machine is silent");
+        if (witness.orElseThrow().isSilent(suspect.host())) {
+            if (roll.standsOut(suspect.executor())) {
+                dismiss(suspect.executor(), "its whole machine is silent");
+            }
+        } else if (witness.orElseThrow().refuses(suspect.host(), suspect.port())) {
+            dismiss(suspect.executor(), "its machine is up, and it no longer listens there");
         }
     }
 

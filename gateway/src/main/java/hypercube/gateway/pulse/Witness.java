@@ -1,6 +1,7 @@
 package hypercube.gateway.pulse;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.NoRouteToHostException;
 import java.net.Proxy;
@@ -28,6 +29,16 @@ public record Witness(int port, Duration timeout) {
             return false;
         } catch (IOException failure) {
             return failure instanceof SocketTimeoutException || failure instanceof NoRouteToHostException;
+        }
+    }
+
+    /** Whether nothing listens there, as when a machine is back from a power loss that closed no connection. */
+    boolean refuses(String host, int otherPort) {
+        try (var socket = new Socket(Proxy.NO_PROXY)) {
+            socket.connect(new InetSocketAddress(host, otherPort), (int) timeout.toMillis());
+            return false;
+        } catch (IOException failure) {
+            return failure instanceof ConnectException;
         }
     }
 }
