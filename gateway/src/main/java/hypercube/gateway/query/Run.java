@@ -114,8 +114,17 @@ public final class Run {
     /** Static, so that a query that is remembered keeps no session alive. */
     private static void cancelWhenStopped(Query query, SparkContext spark, String jobGroup) {
         query.stopped()
-                .thenAccept(why -> spark.cancelJobGroupAndFutureJobs(
-                        jobGroup, why.exception().getMessage()));
+                .thenAccept(why ->
+                        cancelUntilEnded(query, spark, jobGroup, why.exception().getMessage()));
+    }
+
+    /** Spark's promise to cancel future jobs leaves out the map stages of adaptive plans. */
+    private static void cancelUntilEnded(Query query, SparkContext spark, String jobGroup, String reason) {
+        spark.cancelJobGroupAndFutureJobs(jobGroup, reason);
+        if (query.live()) {
+            CompletableFuture.delayedExecutor(10 * POLL_MILLIS, TimeUnit.MILLISECONDS)
+                    .execute(() -> cancelUntilEnded(query, spark, jobGroup, reason));
+        }
     }
 
     private int awaitTurn() throws InterruptedException {
