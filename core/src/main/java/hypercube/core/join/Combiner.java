@@ -41,6 +41,8 @@ public final class Combiner {
     private byte[] heap = {};
     private int heapBytes;
     private int groups;
+    /** That of the last tuple. */
+    private int slot;
     /** How often the tuple in hand is still to be added. */
     private long owed;
 
@@ -99,7 +101,7 @@ public final class Combiner {
             times = Math.min(times, (long)
                     Math.max(1, MAX_SUM / Math.abs((double) given[sum].words()[row])));
         }
-        int slot = find(row);
+        slot = groups > 0 && row > 0 && isLikeLast(row) ? slot : find(row);
         if (slots[slot] == 0 || !hasRoom(slots[slot] - 1, row, times)) {
             begin(row);
             slots[slot] = groups;
@@ -112,17 +114,29 @@ public final class Combiner {
         owed -= times;
     }
 
+    /** Neighbours often have their keys from the same rows, and then even those in the heap have the same words. */
+    private boolean isLikeLast(int row) {
+        for (int field = 0; field < columns.length; field++) {
+            Column column = given[field];
+            if (column.isNull(row) != column.isNull(row - 1)
+                    || field < keys && column.words()[row] != column.words()[row - 1]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** The slot of the tuple's group, or the free one that it would take. */
     private int find(int row) {
         long hash = 0;
         for (int key = 0; key < keys; key++) {
             hash = Hash.index(hash + given[key].digest(row));
         }
-        int slot = Hash.range(hash, slots.length);
-        while (slots[slot] != 0 && !belongs(row, slots[slot] - 1)) {
-            slot = slot + 1 == slots.length ? 0 : slot + 1;
+        int at = Hash.range(hash, slots.length);
+        while (slots[at] != 0 && !belongs(row, slots[at] - 1)) {
+            at = at + 1 == slots.length ? 0 : at + 1;
         }
-        return slot;
+        return at;
     }
 
     private boolean belongs(int row, int group) {

@@ -18,8 +18,8 @@ public final class Index {
     /** So few rows are sooner tested than sorted by a measure and searched. */
     static final int SHORT_RUN = 8;
 
-    /** A row's position, and its part of the hash table when a key has two rows. */
-    private static final int OVERHEAD_BYTES = 20;
+    /** A row's position, its print, and its part of the hash table when a key has two rows. */
+    private static final int OVERHEAD_BYTES = 22;
 
     final Rows input;
     final long[][] lanes;
@@ -31,6 +31,7 @@ public final class Index {
     private final Shape shape;
     private final int[] partitionStarts;
     private final long[] weightsBefore;
+    private final char[][] prints;
 
     /** Indexes those of the rows that serve the atom, by radix: each partition fits the cache, and is ordered there. */
     Index(Rows input, int atom, Shape shape) {
@@ -39,6 +40,7 @@ public final class Index {
         this.shape = shape;
         this.lanes = partitions.lanes;
         this.rows = partitions.rows;
+        this.prints = new char[lanes.length][];
         this.partitionStarts = partitions.starts;
         var distinct = new AtomicInteger();
         if (shape.sortedLanes() > 0) {
@@ -49,7 +51,9 @@ public final class Index {
                 }
             });
         }
-        this.firstKeys = shape.sortedKeys() == 0 ? null : new KeyTable(lanes[0], partitionStarts, distinct.get());
+        this.firstKeys = shape.sortedKeys() == 0 || shape.division() != null
+                ? null
+                : new KeyTable(lanes[0], partitionStarts, distinct.get());
         this.weightsBefore = input.weights() == null ? null : new long[rows.length + 1];
         if (weightsBefore != null) {
             Arrays.setAll(weightsBefore, at -> at == 0 ? 0 : weightsBefore[at - 1] + input.weight(rows[at - 1]));
@@ -106,6 +110,21 @@ public final class Index {
         return range(
                 partitionStarts[parts.from() * partitions / Parts.COUNT],
                 partitionStarts[parts.to() * partitions / Parts.COUNT]);
+    }
+
+    /** What a {@link Sieve} reads of a lane of keys. */
+    synchronized char[] prints(int lane) {
+        if (prints[lane] == null) {
+            char[] made = new char[rows.length];
+            long[] keys = lanes[lane];
+            Cores.stretches(made.length, made.length, (from, to) -> {
+                for (int at = from; at < to; at++) {
+                    made[at] = Sieve.print(keys[at]);
+                }
+            });
+            prints[lane] = made;
+        }
+        return prints[lane];
     }
 
     /** How many rows a range stands for. */

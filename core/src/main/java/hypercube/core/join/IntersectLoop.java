@@ -14,6 +14,7 @@ final class IntersectLoop implements Loop {
     private final Batch batch;
     private final Reading[] sides;
     private final long[][] keys;
+    private final char[][] prints;
     private final long[][] given;
     private final long[][] found;
     /** Values come in order, so each side's search goes on from where its last one ended. */
@@ -32,6 +33,7 @@ final class IntersectLoop implements Loop {
         this.batch = batch;
         this.sides = sides;
         this.keys = new long[sides.length][];
+        this.prints = new char[sides.length][];
         this.given = new long[sides.length][];
         this.found = new long[sides.length][];
         this.positions = new int[sides.length];
@@ -43,7 +45,8 @@ final class IntersectLoop implements Loop {
         for (int side = 0; side < sides.length; side++) {
             keys[side] = sides[side].trie().index.lanes[sides[side].lane()];
             given[side] = outer.ranges(sides[side].trie().atom);
-            touch(keys[side], given[side]);
+            prints[side] = sides[side].trie().index.prints(sides[side].lane());
+            touch(prints[side], given[side]);
         }
         parent = 0;
         count();
@@ -68,9 +71,10 @@ final class IntersectLoop implements Loop {
     public void forget() {
         sieve.clear();
         Arrays.fill(keys, null);
+        Arrays.fill(prints, null);
     }
 
-    private void touch(long[] words, long[] ranges) {
+    private void touch(char[] words, long[] ranges) {
         long sum = 0;
         for (int i = 0; i < outer.size; i++) {
             int from = Index.from(ranges[i]);
@@ -97,7 +101,7 @@ final class IntersectLoop implements Loop {
         // The sieve takes whichever of the two the outer loops change less often, and then often has it already.
         int sifted = parent > 0 && given[runnerUp][parent] == given[runnerUp][parent - 1] ? runnerUp : fewest;
         int other = fewest + runnerUp - sifted;
-        proposer = sides.length > 1 && sieve.fill(keys[sifted], positions[sifted], ends[sifted], left(other))
+        proposer = sides.length > 1 && sieve.fill(prints[sifted], positions[sifted], ends[sifted], left(other))
                 ? other
                 : fewest;
     }
@@ -110,7 +114,7 @@ final class IntersectLoop implements Loop {
     private boolean propose() {
         long[] proposals = keys[proposer];
         int end = ends[proposer];
-        for (int at = positions[proposer], next; (at = sieve.next(proposals, at, end)) < end; at = next) {
+        for (int at = positions[proposer], next; (at = sieve.next(prints[proposer], at, end)) < end; at = next) {
             if (batch.size == batch.capacity) {
                 positions[proposer] = at;
                 return false;

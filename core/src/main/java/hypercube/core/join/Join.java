@@ -32,12 +32,15 @@ public final class Join {
     public interface Input {
         Rows rows();
 
+        /** Whether the atom reads the same kind of tile, and so these rows too in some region. */
+        boolean isSharedWith(int atom);
+
         Index index(Object identity, Supplier<Index> build);
     }
 
     private final Host host;
     private final Trie[] tries;
-    private final int firstAtom;
+    private final Shapes shapes;
     private final Nest nest;
     private final Tuples output;
     private final long[] counts;
@@ -46,10 +49,10 @@ public final class Join {
 
     public Join(Query query, JoinOrder order, Host host, int batchRows) {
         this.host = host;
+        this.shapes = Shapes.of(query, order);
         this.tries = IntStream.range(0, query.size())
-                .mapToObj(atom -> new Trie(atom, Shapes.of(query, order, atom)))
+                .mapToObj(atom -> new Trie(atom, shapes.byAtom().get(atom)))
                 .toArray(Trie[]::new);
-        this.firstAtom = ((JoinOrder.Scan) order.steps().get(0)).atom();
         this.nest = new Nest(query, order, tries, host, Math.min(batchRows, MAX_BATCH_ROWS));
         this.output = new Tuples(query, tries, nest.innermost().batch());
         this.counts = new long[output.batch.capacity];
@@ -66,13 +69,11 @@ public final class Join {
         int offset = ThreadLocalRandom.current().nextInt(tries.length);
         for (int turn = 0; turn < tries.length; turn++) {
             Trie trie = tries[(offset + turn) % tries.length];
-            Rows rows = inputs.get(trie.atom).rows();
-            var identity = List.of(trie.shape, rows.masks() == null ? -1 : trie.atom);
-            trie.index = inputs.get(trie.atom).index(identity, () -> new Index(rows, trie.atom, trie.shape));
+            trie.index = index(inputs.get(trie.atom), trie.atom);
             if (trie.index.all() == 0) {
                 return;
             }
-            nest.root.blank(trie.atom)[0] = trie.atom == firstAtom ? trie.index.of(parts) : trie.index.all();
+            nest.root.blank(trie.atom)[0] = trie.atom == shapes.first() ? trie.index.of(parts) : trie.index.all();
         }
         nest.root.size = 1;
         depth = 0;
@@ -97,6 +98,15 @@ public final class Join {
         for (Trie trie : tries) {
             trie.index = null;
         }
+    }
+
+    private Index index(Input input, int atom) {
+        Rows rows = input.rows();
+        boolean servesAll = rows.masks() == null;
+        boolean borrows =
+                atom == shapes.first() && servesAll && shapes.twin() >= 0 && input.isSharedWith(shapes.twin());
+        Shape shape = shapes.byAtom().get(borrows ? shapes.twin() : atom);
+        return input.index(List.of(shape, servesAll ? -1 : atom), () -> new Index(rows, atom, shape));
     }
 
     private boolean nextBatch() {

@@ -8,11 +8,9 @@ import java.util.List;
  * The nested loops of a cell's join, and the lookups between them. The first is a scan, and slices divide its rows. An
  * atom that is never scanned is only counted.
  *
- * @param keyed whether the first atom's rows are divided by the first variable that it binds, so that neighbours look
- *     up neighbouring keys. That variable must have no heavy value.
  * @param seldomRead the atoms of which so few rows are taken that their indexes had better not copy them
  */
-public record JoinOrder(List<Step> steps, boolean keyed, long seldomRead) implements Serializable {
+public record JoinOrder(List<Step> steps, Division division, long seldomRead) implements Serializable {
     public sealed interface Step extends Serializable {}
 
     /** Binds a variable to each value that all these atoms have, given what is bound so far. Each has been narrowed. */

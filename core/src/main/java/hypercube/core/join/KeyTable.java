@@ -32,19 +32,44 @@ final class KeyTable {
             }
         });
         for (long range : overflow) {
-            put(find(keys[Index.from(range)]), keys[Index.from(range)], range);
+            long key = keys[Index.from(range)];
+            int at = free(home(key), table.length);
+            put(at < table.length ? at : free(0, table.length), key, range);
         }
     }
 
-    /** The range of each key, or the empty one. */
-    void lookUp(long[] keys, int count, long[] ranges) {
-        // These reads decide nothing, so many are under way at once. The searches then find their places in the cache.
+    /**
+     * The range of each key, or the empty one. All searches take a step together and without branches, so that their
+     * cache misses overlap.
+     *
+     * @param unfinished scratch space
+     */
+    void lookUp(long[] keys, int count, long[] ranges, int[] unfinished) {
         for (int i = 0; i < count; i++) {
-            ranges[i] = table[home(keys[i]) + 1];
+            ranges[i] = read(home(keys[i]), keys[i]);
         }
+        int searches = 0;
         for (int i = 0; i < count; i++) {
-            ranges[i] = table[find(keys[i]) + 1];
+            unfinished[searches] = i;
+            searches += (int) (ranges[i] >>> 63);
         }
+        for (int distance = 2; searches > 0; distance += 2) {
+            int kept = 0;
+            for (int search = 0; search < searches; search++) {
+                int i = unfinished[kept] = unfinished[search];
+                int at = home(keys[i]) + distance;
+                ranges[i] = read(at < table.length ? at : at - table.length, keys[i]);
+                kept += (int) (ranges[i] >>> 63);
+            }
+            searches = kept;
+        }
+    }
+
+    /** The range at a place; negative if it is another key's. */
+    private long read(int at, long key) {
+        long difference = table[at] ^ key;
+        long range = table[at + 1];
+        return range | (difference | -difference) & -range & Long.MIN_VALUE;
     }
 
     private static int findRuns(long[] keys, int from, int to, int[] runs) {
@@ -65,10 +90,7 @@ final class KeyTable {
         for (int run = 0; run < count; run++) {
             long key = keys[runs[run]];
             long range = Index.range(runs[run], runs[run + 1]);
-            int at = home(key);
-            while (at < end && table[at + 1] != 0) {
-                at += 2;
-            }
+            int at = free(home(key), end);
             if (at < end) {
                 put(at, key, range);
             } else {
@@ -77,18 +99,18 @@ final class KeyTable {
         }
     }
 
+    /** The first free place in a stretch, or its end. */
+    private int free(int from, int to) {
+        int at = from;
+        while (at < to && table[at + 1] != 0) {
+            at += 2;
+        }
+        return at;
+    }
+
     private void put(int at, long key, long range) {
         table[at] = key;
         table[at + 1] = range;
-    }
-
-    /** The key's place, or the free one that it would take. */
-    private int find(long key) {
-        int at = home(key);
-        while (table[at] != key & table[at + 1] != 0) {
-            at = at + 2 == table.length ? 0 : at + 2;
-        }
-        return at;
     }
 
     private int home(long key) {

@@ -9,10 +9,13 @@ final class PartitionSorter {
     private static final int SLOTS_PER_ROW = 4;
 
     private static final int MOST_SPARSE_SLOTS = 1 << 24;
+    private static final int WORTH_PRESORTING_ROWS = 4;
+    private static final int PRESORT_BITS = 9;
 
     private final Shape shape;
     private final long[][] lanes;
     private final int[] rows;
+    private final int[] starts = new int[(1 << PRESORT_BITS) + 1];
 
     /** Each holds a group's number, from 1, or 0. */
     private int[] slots = {};
@@ -102,8 +105,36 @@ final class PartitionSorter {
         for (int group = 1; group <= groups; group++) {
             ends[group + 1] += ends[group];
         }
+        if (needsSorting(1, size / groups) && size / groups >= WORTH_PRESORTING_ROWS) {
+            presort(lanes[1], from, size);
+            for (int i = 0; i < size; i++) {
+                order[ends[groupOf[slots[i]]]++] = from + slots[i];
+            }
+        } else {
+            for (int i = 0; i < size; i++) {
+                order[ends[groupOf[i]]++] = from + i;
+            }
+        }
+    }
+
+    /** Leaves the rows in {@code slots}, roughly in order. Groups that are filled so have little left to mispredict. */
+    private void presort(long[] lane, int from, int size) {
+        long least = Long.MAX_VALUE;
+        long most = Long.MIN_VALUE;
+        for (int i = from; i < from + size; i++) {
+            least = Math.min(least, lane[i]);
+            most = Math.max(most, lane[i]);
+        }
+        int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(most - least) - PRESORT_BITS);
+        Arrays.fill(starts, 0);
         for (int i = 0; i < size; i++) {
-            order[ends[groupOf[i]]++] = from + i;
+            starts[1 + (int) (lane[from + i] - least >>> shift)]++;
+        }
+        for (int bucket = 1; bucket < starts.length; bucket++) {
+            starts[bucket] += starts[bucket - 1];
+        }
+        for (int i = 0; i < size; i++) {
+            slots[starts[(int) (lane[from + i] - least >>> shift)]++] = i;
         }
     }
 

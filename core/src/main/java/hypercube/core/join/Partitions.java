@@ -65,10 +65,7 @@ final class Partitions {
             for (int segment = first; segment < last; segment++) {
                 select(segment);
                 if (shape.isKeyed()) {
-                    long[] keys = input.words(shape.lanes().get(0).column());
-                    for (int i = 0; i < size; i++) {
-                        words[i] = Hash.index(keys[sources[i]]);
-                    }
+                    hashKeys(input.words(shape.lanes().get(0).column()), classes);
                 } else {
                     for (int i = 0; i < size; i++) {
                         words[i] = input.hash(classes, sources[i]);
@@ -107,6 +104,19 @@ final class Partitions {
                 selected += masks == null ? 1 : (int) (masks[row] >>> atom) & 1;
             }
             size = selected;
+        }
+
+        private void hashKeys(long[] keys, int[] classes) {
+            for (int i = 0; i < size; i++) {
+                words[i] = Hash.index(keys[sources[i]]);
+            }
+            if (shape.division() != null && !shape.division().heavy().isEmpty()) {
+                for (int i = 0; i < size; i++) {
+                    if (shape.division().isHeavy(keys[sources[i]])) {
+                        words[i] = input.hash(classes, sources[i]);
+                    }
+                }
+            }
         }
 
         private void tally(int base, int[] counts) {

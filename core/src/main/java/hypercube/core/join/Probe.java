@@ -21,7 +21,7 @@ final class Probe implements Check {
     public void apply(Batch batch) {
         key.gather(batch, keys);
         if (level == 0) {
-            trie.index.firstKeys.lookUp(keys, batch.size, batch.blank(trie.atom));
+            trie.index.firstKeys.lookUp(keys, batch.size, batch.blank(trie.atom), batch.passed);
         } else {
             narrow(trie.index.lanes[level], batch.ranges(trie.atom), batch.size);
         }

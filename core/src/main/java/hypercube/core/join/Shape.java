@@ -11,9 +11,10 @@ import java.util.List;
  * @param sortedKeys how many keys order the rows
  * @param seeks whether the next lane, a measure, then orders those runs that are not {@link Index#SHORT_RUN short}
  * @param copied how many of the lanes the index holds; the others are read from the rows when they are wanted
- * @param classes the columns whose hash divides the rows into {@link Parts}, unless the first lane does
+ * @param classes for the first atom, all its columns
+ * @param division for the first atom; otherwise null
  */
-record Shape(List<Lane> lanes, int sortedKeys, boolean seeks, int copied, List<Integer> classes) {
+record Shape(List<Lane> lanes, int sortedKeys, boolean seeks, int copied, List<Integer> classes, Division division) {
     enum Kind {
         KEY,
         INTEGER,
@@ -49,8 +50,19 @@ record Shape(List<Lane> lanes, int sortedKeys, boolean seeks, int copied, List<I
         return sortedKeys + (seeks ? 1 : 0);
     }
 
+    boolean canStandFor(Shape first) {
+        return division == null
+                && sortedKeys > 0
+                && copied == lanes.size()
+                && first.isKeyed()
+                && first.division.heavy().isEmpty()
+                && lanes.get(0).equals(first.lanes.get(0))
+                && lanes.size() == first.lanes.size()
+                && lanes.containsAll(first.lanes);
+    }
+
     /** Whether the rows are in partitions by the first key. */
     boolean isKeyed() {
-        return classes.isEmpty() && !lanes.isEmpty() && lanes.get(0).kind == Kind.KEY;
+        return !lanes.isEmpty() && lanes.get(0).kind == Kind.KEY;
     }
 }

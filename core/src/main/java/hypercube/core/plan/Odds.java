@@ -81,13 +81,13 @@ final class Odds {
         return distinct[atom][variable];
     }
 
-    /** About the fraction of an atom's rows that have the commonest value of a variable. */
-    double heaviest(int atom, int variable) {
-        Slots own = slots[atom][variable];
-        return IntStream.range(0, own.counts.length)
-                .mapToDouble(own::excess)
-                .max()
-                .orElse(0);
+    int slots(int atom, int variable) {
+        return slots[atom][variable].counts.length;
+    }
+
+    /** The slots of a variable that have this fraction of an atom's rows beyond their due. */
+    IntStream slotsAbove(int atom, int variable, double fraction) {
+        return IntStream.range(0, slots(atom, variable)).filter(slot -> slots[atom][variable].excess(slot) > fraction);
     }
 
     /** The largest fraction of its pairs with another atom that one row of this atom is in, because of a heavy value. */

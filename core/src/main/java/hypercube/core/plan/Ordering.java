@@ -1,15 +1,17 @@
 package hypercube.core.plan;
 
+import hypercube.core.join.Division;
 import hypercube.core.join.JoinOrder;
+import hypercube.core.join.Parts;
 import hypercube.core.query.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Chooses the order of a cell's loops, by a beam search over {@link Walk}s. Its guesses cost time when wrong, and never
@@ -20,7 +22,8 @@ final class Ordering {
     private static final int EFFORT = 1024;
 
     private static final double STEP_NANOS = 30;
-    private static final double HEAVIEST_GROUP = 0.01;
+    private static final double HEAVY_FRACTION = 1.0 / Parts.COUNT;
+    private static final double WORTH_GROUPING_ROWS = 8;
 
     private final Odds odds;
     private final Walk unshared;
@@ -36,14 +39,14 @@ final class Ordering {
         Walk walk = cheapest(byVariable);
         List<JoinOrder.Step> steps = new ArrayList<>(walk.steps());
         var first = (JoinOrder.Scan) steps.get(0);
-        List<Integer> even = first.binds().stream()
-                .filter(variable -> isEven(first.atom(), variable, byVariable[variable], steps))
+        if (first.binds().isEmpty()) {
+            return new JoinOrder(steps, Division.WITHOUT_KEY, walk.seldomRead());
+        }
+        List<Integer> binds = first.binds().stream()
                 .sorted(Comparator.comparingInt(variable -> -worthOfKeying(steps, variable)))
                 .toList();
-        List<Integer> binds =
-                Stream.concat(even.stream(), first.binds().stream()).distinct().toList();
         steps.set(0, new JoinOrder.Scan(first.atom(), binds, null));
-        return new JoinOrder(steps, !even.isEmpty(), walk.seldomRead());
+        return new JoinOrder(steps, division(steps, byVariable), walk.seldomRead());
     }
 
     /** What all regions together take to build their indexes and run their loops, if no band repeats a row. */
@@ -66,14 +69,21 @@ final class Ordering {
         return IntStream.range(0, odds.query.size()).mapToDouble(odds::rows).sum() + unshared.intermediates();
     }
 
-    /** Whether slices by this variable would be about equal: no value is heavy here, or in an atom that is scanned for it. */
-    private boolean isEven(int first, int variable, double share, List<JoinOrder.Step> steps) {
-        return steps.stream()
-                .filter(step -> step instanceof JoinOrder.Scan scan
-                        && (scan.atom() == first || !scan.binds().isEmpty()))
-                .mapToInt(step -> ((JoinOrder.Scan) step).atom())
-                .filter(atom -> Query.has(odds.holders[variable], atom))
-                .allMatch(atom -> odds.heaviest(atom, variable) * share < HEAVIEST_GROUP);
+    /** A key brings much work if the first atom has many rows of it, or any atom does whose rows are all taken. */
+    private Division division(List<JoinOrder.Step> steps, double[] shares) {
+        var first = (JoinOrder.Scan) steps.get(0);
+        int variable = first.binds().get(0);
+        var heavy = new BitSet();
+        boolean intersects = false;
+        for (JoinOrder.Step step : steps) {
+            intersects |= step instanceof JoinOrder.Intersect;
+            if (step instanceof JoinOrder.Scan scan && Query.has(odds.holders[variable], scan.atom())) {
+                odds.slotsAbove(scan.atom(), variable, HEAVY_FRACTION / shares[variable])
+                        .forEach(heavy::set);
+            }
+        }
+        double repeats = odds.rows(first.atom()) / odds.distinct(first.atom(), variable);
+        return new Division(intersects || repeats >= WORTH_GROUPING_ROWS, heavy, odds.slots(first.atom(), variable));
     }
 
     /** Best is a key whose matches an intersection can keep; next, the one that is looked up first. */

@@ -2,6 +2,7 @@ package hypercube.core.shuffle;
 
 import hypercube.core.join.Index;
 import hypercube.core.join.Join;
+import hypercube.core.query.Query;
 import hypercube.core.tile.Block;
 import hypercube.core.tile.BlockReader;
 import hypercube.core.tile.Rows;
@@ -28,6 +29,11 @@ final class Unpacked implements Join.Input {
             rows = BlockReader.read(blocks, cargo.columns(), cargo.atoms());
         }
         return rows;
+    }
+
+    @Override
+    public boolean isSharedWith(int atom) {
+        return Query.has(cargo.atoms(), atom);
     }
 
     @Override

@@ -18,7 +18,7 @@ public final class Cores {
 
     public static void stretches(int pieces, long rows, Stretch work) {
         int count = SEVERAL && rows >= WORTH_SPREADING_ROWS ? Math.min(pieces, STRETCHES) : 1;
-        each(count, rows, at -> work.run(at * pieces / count, (at + 1) * pieces / count));
+        each(count, rows, at -> work.run((int) ((long) at * pieces / count), (int) ((at + 1L) * pieces / count)));
     }
 
     public static void each(int pieces, long rows, IntConsumer work) {
