@@ -12,8 +12,8 @@ for each query; and one driver launches only about 5,000 tasks a second.
 - **Tallies** of whole columns are remembered with them, so surveying an unfiltered atom reads no row.
 - **Generated code**, since constants are kept out of it.
 
-Tiles and indexes are *not* shared. Queries that differ in a constant get other bands and buckets, so their tiles differ. Every
-row in `night.json` is therefore a physical one.
+Tiles and indexes are *not* shared. Queries that differ in a constant get other bands and buckets, so their tiles differ. Such
+queries came to share [a whole round](families.md) instead.
 
 ## Passes are messages
 

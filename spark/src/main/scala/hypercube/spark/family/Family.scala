@@ -63,8 +63,8 @@ private final class Family {
     } catch {
       case failure: Exception if !failure.isInstanceOf[InterruptedException] =>
         if (ExceptionUtils.hasCause(failure, classOf[Haul.NotWorthIt])) tries = 0
-        Family.log.warn(
-          s"A family of ${envelope.members.size} did not share a round: ${ExceptionUtils.getRootCauseMessage(failure)}")
+        val why = ExceptionUtils.getRootCauseMessage(failure)
+        Family.log.warn(s"A family of ${envelope.members.size} does not share this round. $why")
         None
     }
   }
