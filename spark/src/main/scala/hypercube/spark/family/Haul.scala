@@ -48,7 +48,10 @@ private object Haul {
 
   /** So few tuples are sifted in less time than a round takes to start. */
   private val AlwaysFewTuples = 200000
-  private val MostBytes = math.min(Runtime.getRuntime.maxMemory / 16, 768L << 20)
+
+  /** Each member in flight may copy the whole haul, and a gateway runs about 32 at once. */
+  private def roomBytes(members: Int): Long =
+    math.min(Runtime.getRuntime.maxMemory / 2 / members.max(8).min(32), 768L << 20)
 
   /** The members would do better to run one by one. */
   final class NotWorthIt(why: String) extends RuntimeException(why)
@@ -56,11 +59,12 @@ private object Haul {
   def of(session: SparkSession, envelope: Envelope, tuning: Tuning, audience: Audience): Haul = {
     val round = new Round(session, envelope.block, tuning, envelope.members.size)
     val fields = envelope.columns.size
+    val (room, tupleBytes) = (roomBytes(envelope.members.size), 8.0 * (2 + fields))
     var mostTuples = 0.0
     def vet(plan: Plan, workNanos: Double): Unit = {
       val saved = saving(session, envelope.members, tuning, workNanos) / new Scheduler(session.sparkContext).slots
       mostTuples = math.max(AlwaysFewTuples, saved / (GatherNanos + SiftNanos * envelope.members.size))
-      if (plan.tuples > math.min(mostTuples, MostBytes / 8.0 / (2 + fields)) && !tuning.means.eager) {
+      if (plan.tuples > math.min(mostTuples, room / tupleBytes) && !tuning.means.eager) {
         throw new NotWorthIt(f"about ${plan.tuples}%,.0f tuples are too many to sift")
       }
     }
@@ -71,7 +75,7 @@ private object Haul {
       finally if (round.progress.phase != "joining") audience.forget(round.progress)
 
     // The work is done by now, and thrown away if the haul is too large, so a forecast that was low gets some grace.
-    val mostBytes = math.min(MostBytes.toDouble, 8 * mostTuples * 8 * (2 + fields)).toLong
+    val mostBytes = math.min(room.toDouble, 8 * mostTuples * tupleBytes).toLong
     val eachBytes = math.min(mostBytes, math.max(8L << 20, 8 * mostBytes / joined.getNumPartitions))
     val tuples = new Array[Seq[Packed]](joined.getNumPartitions)
     var bytes = 0L
