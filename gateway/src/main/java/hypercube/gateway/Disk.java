@@ -1,5 +1,6 @@
 package hypercube.gateway;
 
+import hypercube.gateway.internals.Engine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -16,14 +17,11 @@ import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.spark.SparkEnv;
-import org.apache.spark.deploy.SparkHadoopUtil;
 
 /** The files that a gateway keeps beside the store's, on HDFS or a local disk. Works on executors too. */
 public final class Disk {
     private static final int MAX_NAME_BYTES = 240;
-    private static final Configuration HADOOP =
-            SparkHadoopUtil.get().newConfiguration(SparkEnv.get().conf());
+    private static final Configuration HADOOP = Engine.hadoopSettings();
     private static final FileSystem LOCAL = new Local();
 
     private Disk() {}

@@ -1,5 +1,6 @@
 package hypercube.gateway.access;
 
+import hypercube.gateway.internals.Engine;
 import hypercube.store.error.CodedException;
 import java.util.Locale;
 import java.util.Set;
@@ -7,7 +8,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.spark.sql.catalyst.FunctionIdentifier;
 import org.apache.spark.sql.catalyst.analysis.FunctionRegistry;
-import org.apache.spark.sql.catalyst.analysis.FunctionRegistry$;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.ExpressionInfo;
 import org.apache.spark.sql.catalyst.expressions.TimestampAdd;
@@ -49,7 +49,7 @@ public record FunctionGuard(Function<String, CodedException> refusal) {
         guard(
                 FunctionRegistry.builtin(),
                 info -> ALLOWED_GROUPS.contains(info.getGroup()) || ALLOWED_OTHERS.contains(info.getName()));
-        guard(FunctionRegistry$.MODULE$.internal(), info -> ALLOWED_INTERNAL.contains(info.getName()));
+        guard(Engine.internalFunctions(), info -> ALLOWED_INTERNAL.contains(info.getName()));
     }
 
     private void guard(FunctionRegistry registry, Predicate<ExpressionInfo> allowed) {

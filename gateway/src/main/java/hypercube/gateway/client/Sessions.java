@@ -1,6 +1,7 @@
 package hypercube.gateway.client;
 
 import hypercube.gateway.Setting;
+import hypercube.gateway.internals.Remote;
 import hypercube.gateway.query.Desk;
 import hypercube.gateway.query.Workers;
 import hypercube.gateway.sql.DriverSettings;

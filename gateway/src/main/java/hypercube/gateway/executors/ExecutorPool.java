@@ -2,6 +2,7 @@ package hypercube.gateway.executors;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import hypercube.gateway.Setting;
+import hypercube.gateway.internals.Master;
 import hypercube.gateway.query.Desk;
 import hypercube.gateway.query.Workers;
 import java.time.Duration;

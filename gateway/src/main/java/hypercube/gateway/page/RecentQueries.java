@@ -10,13 +10,13 @@ import java.util.Map;
 import org.apache.commons.lang3.StringUtils;
 
 /** Tells what a gateway has been running as if it were a night, so that the night's page can show it. */
-final class RecentQueries {
+public final class RecentQueries {
     private static final int MOST_SQL_CHARACTERS = 4000;
 
     private RecentQueries() {}
 
     /** @param queries in the order of their arrival */
-    static String html(List<Query> queries) {
+    public static String html(List<Query> queries) {
         long startMillis = (queries.isEmpty() ? Instant.now() : queries.get(0).arrived()).toEpochMilli();
         ObjectNode night = Json.tree(Map.of("started_epoch_millis", startMillis, "seconds", 0));
         ArrayNode entries = night.putArray("queries");

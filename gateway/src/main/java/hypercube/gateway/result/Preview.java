@@ -1,5 +1,6 @@
 package hypercube.gateway.result;
 
+import hypercube.gateway.internals.Job;
 import java.io.Serializable;
 import java.util.List;
 import java.util.stream.StreamSupport;

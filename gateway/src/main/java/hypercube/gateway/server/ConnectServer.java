@@ -1,6 +1,7 @@
 package hypercube.gateway.server;
 
 import hypercube.gateway.Setting;
+import hypercube.gateway.internals.ConnectService;
 import hypercube.gateway.query.Desk;
 import java.io.File;
 import java.io.IOException;
@@ -8,12 +9,10 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
-import org.apache.spark.sql.connect.service.SparkConnectService;
-import org.apache.spark.sql.connect.service.SparkConnectService$;
 import org.sparkproject.connect.grpc.Server;
 import org.sparkproject.connect.grpc.netty.NettyServerBuilder;
 
-/** Spark's Connect service behind our own listener, since Spark's has neither TLS nor more than one token. */
+/** Spark's Connect service behind our own listener, which has TLS and a {@link Door}. */
 final class ConnectServer {
     private static final int MAX_REQUEST_BYTES = 128 << 20;
     private static final int PING_SECONDS = 30;
@@ -21,10 +20,6 @@ final class ConnectServer {
     private ConnectServer() {}
 
     static Server start(SparkContext spark, Desk desk) throws IOException {
-        // Starting the service also opens its own listener: on loopback, under a token that nobody has.
-        SparkConnectService.start(spark);
-        SparkConnectService$.MODULE$.server().shutdownNow();
-
         SparkConf conf = desk.conf();
         var server = NettyServerBuilder.forAddress(
                         new InetSocketAddress(Setting.HOST.text(conf), Setting.PORT.count(conf)))
@@ -33,7 +28,7 @@ final class ConnectServer {
                 .permitKeepAliveWithoutCalls(true)
                 .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
-                .addService(new SparkConnectService(false))
+                .addService(ConnectService.start(spark))
                 .intercept(new Door(desk));
         if (desk.users().isPresent()) {
             server.useTransportSecurity(

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import hypercube.gateway.Setting;
 import hypercube.gateway.access.RequestGuard;
 import hypercube.gateway.access.User;
+import hypercube.gateway.internals.ConnectSession;
 import hypercube.gateway.query.Desk;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -14,9 +15,6 @@ import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.connect.proto.FetchErrorDetailsRequest;
 import org.apache.spark.connect.proto.ReleaseSessionRequest;
 import org.apache.spark.connect.proto.UserContext;
-import org.apache.spark.sql.connect.service.SessionKey;
-import org.apache.spark.sql.connect.service.SparkConnectService$;
-import org.apache.spark.sql.connect.service.SparkConnectSessionManager;
 import org.sparkproject.connect.grpc.Context;
 import org.sparkproject.connect.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.sparkproject.connect.grpc.Grpc;
@@ -26,7 +24,6 @@ import org.sparkproject.connect.grpc.ServerCallHandler;
 import org.sparkproject.connect.grpc.ServerInterceptor;
 import org.sparkproject.connect.grpc.Status;
 import org.sparkproject.connect.protobuf.Message;
-import scala.Option;
 
 /**
  * Every request passes here before Spark sees it.
@@ -65,15 +62,7 @@ record Door(Desk desk) implements ServerInterceptor {
                     if (!refused) {
                         Message accepted = letIn((Message) request, user);
                         if (accepted instanceof ExecutePlanRequest execution) {
-                            // Not onCancel, which waits behind the handler, and so for the query to end.
-                            Context.current()
-                                    .addListener(
-                                            ended -> {
-                                                if (ended.cancellationCause() != null) {
-                                                    abandon(execution);
-                                                }
-                                            },
-                                            Runnable::run);
+                            abandonIfCancelled(execution);
                         }
                         super.onMessage((Q) accepted);
                     }
@@ -104,7 +93,7 @@ record Door(Desk desk) implements ServerInterceptor {
         String sessionId =
                 (String) request.getField(request.getDescriptorForType().findFieldByName("session_id"));
         if (!(request instanceof ReleaseSessionRequest || request instanceof FetchErrorDetailsRequest)) {
-            openSession(new SessionKey(name, sessionId), analyst);
+            open(new ConnectSession(name, sessionId), analyst);
         }
         return own instanceof ExecutePlanRequest execution && !execution.hasOperationId()
                 ? execution.toBuilder()
@@ -113,32 +102,37 @@ record Door(Desk desk) implements ServerInterceptor {
                 : own;
     }
 
+    /** Not in onCancel, which waits behind the handler, and so for the query to end. */
+    private static void abandonIfCancelled(ExecutePlanRequest execution) {
+        Context.CancellationListener listener = ended -> {
+            if (ended.cancellationCause() != null) {
+                abandon(execution);
+            }
+        };
+        Context.current().addListener(listener, Runnable::run);
+    }
+
     /** A client that cannot come back for its answer has gone for good, and its query goes with it. */
     private static void abandon(ExecutePlanRequest execution) {
         if (execution.getRequestOptionsList().stream()
                 .noneMatch(option -> option.getReattachOptions().getReattachable())) {
-            var key = new SessionKey(execution.getUserContext().getUserId(), execution.getSessionId());
-            SparkConnectService$.MODULE$
-                    .sessionManager()
-                    .getIsolatedSessionIfPresent(key)
-                    .foreach(session -> session.interruptOperation(execution.getOperationId()));
+            new ConnectSession(execution.getUserContext().getUserId(), execution.getSessionId())
+                    .interrupt(execution.getOperationId());
         }
     }
 
-    private void openSession(SessionKey key, Optional<User> analyst) {
-        SparkConnectSessionManager sessions = SparkConnectService$.MODULE$.sessionManager();
-        if (analyst.isPresent() && sessions.getIsolatedSessionIfPresent(key).isEmpty()) {
-            int open =
-                    sessions.listActiveSessions().count(other -> other.userId().equals(key.userId()));
+    private void open(ConnectSession wanted, Optional<User> analyst) {
+        if (analyst.isPresent() && !wanted.isOpen()) {
+            int open = ConnectSession.countOf(wanted.user());
             if (open >= Setting.ANALYST_SESSIONS.count(desk.conf())) {
                 throw new CodedException(
-                        ErrorCode.LIMIT_REACHED, "%s already has %d sessions. Stop one.".formatted(key.userId(), open));
+                        ErrorCode.LIMIT_REACHED,
+                        "%s already has %d sessions. Stop one.".formatted(wanted.user(), open));
             }
         }
         try {
-            var session =
-                    sessions.getOrCreateIsolatedSession(key, Option.empty()).session();
-            session.sessionState().conf().setConfString(Desk.CALLER, key.userId());
+            var session = wanted.open();
+            session.sessionState().conf().setConfString(Desk.CALLER, wanted.user());
             // A hint would hand a join to Spark, whose joins have no estimate and so no limit.
             analyst.ifPresent(any -> session.conf().set("spark.sql.optimizer.disableHints", true));
         } catch (Exception closedOrMalformed) {

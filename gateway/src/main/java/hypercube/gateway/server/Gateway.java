@@ -2,7 +2,8 @@ package hypercube.gateway.server;
 
 import hypercube.gateway.access.Users;
 import hypercube.gateway.executors.ExecutorPool;
-import hypercube.gateway.page.WebTab;
+import hypercube.gateway.internals.WebTab;
+import hypercube.gateway.page.RecentQueries;
 import hypercube.gateway.query.Desk;
 import hypercube.gateway.query.Workers;
 import hypercube.gateway.sql.DriverSettings;
@@ -56,7 +57,7 @@ public final class Gateway {
         if (!spark.isLocal()) {
             pool.start(spark, desk);
         }
-        WebTab.attach(spark, desk.queries());
+        WebTab.attach(spark, () -> RecentQueries.html(desk.queries().all()));
         ConnectServer.start(spark, desk);
         StatusServer.start(desk, pool::demand);
         warmUp(SparkSession.active().newSession());

@@ -1,13 +1,11 @@
 package hypercube.gateway.server;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import hypercube.gateway.access.User;
+import hypercube.gateway.internals.ConnectExecution;
 import hypercube.gateway.query.Desk;
 import hypercube.gateway.query.Request;
 import hypercube.gateway.query.Run;
 import hypercube.store.catalog.OneVersionExtension;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -22,11 +20,7 @@ import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.catalyst.trees.TreePattern;
 import org.apache.spark.sql.classic.SparkSession;
-import org.apache.spark.sql.connect.service.ExecuteHolder;
-import org.apache.spark.sql.connect.service.SparkConnectService$;
 import org.apache.spark.sql.execution.command.DataWritingCommand;
-import scala.Option;
-import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Puts a client's ordinary queries and DataFrames through the same admission, limits and audit as {@code CALL run}.
@@ -35,7 +29,6 @@ import scala.jdk.javaapi.CollectionConverters;
  * thread is about to optimise a plan that needs workers, and ends with the thread.
  */
 final class PlainQueries extends Rule<LogicalPlan> {
-    private static final String EXECUTION_THREAD = "SparkConnectExecuteThread_opId=";
     private static final int MAX_TEXT = 8192;
 
     /** Spark answers these on the driver when all that is below them is local. */
@@ -73,22 +66,17 @@ final class PlainQueries extends Rule<LogicalPlan> {
 
     @Override
     public LogicalPlan apply(LogicalPlan plan) {
-        Thread thread = Thread.currentThread();
-        boolean executing = thread.getName().startsWith(EXECUTION_THREAD);
+        boolean executing = ConnectExecution.ownsThisThread();
         if (!executing && INLINE.get() == null || Run.admitted(session.sparkContext()) || !needsWorkers(plan)) {
             return plan;
         }
         if (!executing) {
             return admit(plan, UUID.randomUUID().toString(), "explain", "", INLINE.get()::add);
         }
-        ExecuteHolder execution = execution(thread.getName().substring(EXECUTION_THREAD.length()));
-        String sql = execution.request().getPlan().getRoot().getSql().getQuery();
+        var execution = ConnectExecution.ofThisThread(session.sparkContext());
+        Consumer<Run> endWithIt = run -> execution.awaitEnd().ifPresentOrElse(run::fail, run::succeed);
         return admit(
-                plan,
-                execution.operationId(),
-                "query",
-                sql,
-                run -> ENDINGS.execute(() -> endWith(thread, execution, run)));
+                plan, execution.id(), "query", execution.sql(), run -> ENDINGS.execute(() -> endWithIt.accept(run)));
     }
 
     /** @param sql empty for a DataFrame, whose plan is logged instead */
@@ -104,26 +92,6 @@ final class PlainQueries extends Rule<LogicalPlan> {
             return bound;
         } catch (Throwable thrown) {
             throw run.fail(thrown);
-        }
-    }
-
-    private ExecuteHolder execution(String operationId) {
-        return CollectionConverters.asJava(
-                        SparkConnectService$.MODULE$.executionManager().listExecuteHolders())
-                .stream()
-                .filter(holder -> holder.operationId().equals(operationId)
-                        && session.sparkContext().getJobTags().contains(holder.jobTag()))
-                .findAny()
-                .orElseThrow(() -> new CodedException(ErrorCode.CANCELLED, "The client has left."));
-    }
-
-    private static void endWith(Thread thread, ExecuteHolder execution, Run run) {
-        Uninterruptibles.joinUninterruptibly(thread);
-        Option<Throwable> error = execution.responseObserver().getError();
-        if (error.isDefined()) {
-            run.fail(error.get());
-        } else {
-            run.succeed();
         }
     }
 

@@ -1,8 +1,8 @@
 package hypercube.gateway.server;
 
 import hypercube.gateway.pulse.PulsePlugin;
+import hypercube.gateway.internals.ConnectService;
 import java.util.Map;
-import java.util.UUID;
 import org.apache.spark.SparkConf;
 
 /** Where a gateway departs from Spark's defaults, unless its file says otherwise. */
@@ -38,10 +38,8 @@ final class ServerSettings {
             conf.set("spark.plugins", PulsePlugin.class.getName() + "," + conf.get("spark.plugins", ""));
         }
         // Spark would count an executor that has hung up as alive for 5 s, in the hope of hearing why it died.
-        return conf.setIfMissing("spark.standalone.executorRemoveDelayOnDisconnection", "200ms")
-                .setIfMissing("spark.log.level", "WARN")
-                .set("spark.connect.grpc.binding.address", "127.0.0.1")
-                .set("spark.connect.grpc.binding.port", "0")
-                .set("spark.connect.authenticate.token", UUID.randomUUID().toString());
+        return ConnectService.hideListener(conf)
+                .setIfMissing("spark.standalone.executorRemoveDelayOnDisconnection", "200ms")
+                .setIfMissing("spark.log.level", "WARN");
     }
 }

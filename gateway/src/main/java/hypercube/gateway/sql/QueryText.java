@@ -1,6 +1,7 @@
 package hypercube.gateway.sql;
 
 import hypercube.gateway.Failure;
+import hypercube.gateway.internals.Engine;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.Comparator;
@@ -33,7 +34,7 @@ final class QueryText {
                     ErrorCode.BAD_SQL, "This needs one query, such as a SELECT, but was given a command.");
         }
         try {
-            return Dataset.ofRows(session, parsed);
+            return Engine.analyse(session, parsed);
         } catch (Exception failed) {
             if (failed instanceof AnalysisException missing
                     && "TABLE_OR_VIEW_NOT_FOUND".equals(missing.getCondition())) {

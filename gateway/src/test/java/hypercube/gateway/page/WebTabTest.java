@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.gateway.access.SessionSettings;
 import hypercube.gateway.client.Sessions;
+import hypercube.gateway.internals.WebTab;
 import hypercube.gateway.query.Desk;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,7 +33,9 @@ class WebTabTest {
         SETTINGS.forEach(System::setProperty);
         SparkSession session = Sessions.embedded(home);
         try {
-            WebTab.attach(session.sparkContext(), Desk.current().queries());
+            WebTab.attach(
+                    session.sparkContext(),
+                    () -> RecentQueries.html(Desk.current().queries().all()));
             session.conf().set("spark.hypercube.workers", 27);
             session.conf().set(SessionSettings.DEADLINE, System.currentTimeMillis() + 3_600_000);
             Sessions.call(session, "CALL run(:sql)", Map.of("sql", TRIANGLE));

@@ -1,7 +1,7 @@
-package hypercube.gateway.page;
+package hypercube.gateway.internals;
 
-import hypercube.gateway.query.Queries;
 import jakarta.servlet.http.HttpServletRequest;
+import java.util.function.Supplier;
 import org.apache.commons.text.StringEscapeUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.ui.SparkUI;
@@ -19,12 +19,12 @@ public final class WebTab extends SparkUITab {
     private static final String FRAME =
             "<iframe title='Hypercube' style='width:100%%;height:calc(100vh - 130px);border:0' srcdoc=\"%s\"></iframe>";
 
-    private WebTab(SparkUI ui, Queries queries) {
+    private WebTab(SparkUI ui, Supplier<String> html) {
         super(ui, "hypercube");
         attachPage(new WebUIPage("") {
             @Override
             public Seq<Node> render(HttpServletRequest request) {
-                String page = StringEscapeUtils.escapeHtml4(RecentQueries.html(queries.all()));
+                String page = StringEscapeUtils.escapeHtml4(html.get());
                 Seq<Node> frame = new Unparsed(FRAME.formatted(page));
                 return UIUtils.headerSparkPage(
                         request, "Hypercube", () -> frame, WebTab.this, Option.empty(), false, false);
@@ -33,9 +33,9 @@ public final class WebTab extends SparkUITab {
     }
 
     /** Does nothing if the web UI is off. */
-    public static void attach(SparkContext spark, Queries queries) {
+    public static void attach(SparkContext spark, Supplier<String> html) {
         if (spark.ui().isDefined()) {
-            spark.ui().get().attachTab(new WebTab(spark.ui().get(), queries));
+            spark.ui().get().attachTab(new WebTab(spark.ui().get(), html));
         }
     }
 }

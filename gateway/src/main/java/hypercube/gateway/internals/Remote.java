@@ -1,4 +1,4 @@
-package hypercube.gateway.client;
+package hypercube.gateway.internals;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -26,13 +26,13 @@ import scala.collection.immutable.List$;
 import scala.runtime.BoxedUnit;
 
 /** Spark's own Connect client, on a channel that notices a frozen gateway. */
-final class Remote {
+public final class Remote {
     private static final int CONNECT_MILLIS = 5000;
     private static final int PING_SECONDS = 10;
 
     private Remote() {}
 
-    static org.apache.spark.sql.SparkSession connect(String url) {
+    public static org.apache.spark.sql.SparkSession connect(String url) {
         try {
             var settings = SparkConnectClient.builder()
                     .userId(System.getProperty("user.name"))
@@ -64,7 +64,7 @@ final class Remote {
     }
 
     /** As a relation rather than a command, whose answer the client would send back in order to read it. */
-    static List<Row> call(org.apache.spark.sql.SparkSession session, String sql, Map<String, ?> arguments) {
+    public static List<Row> call(org.apache.spark.sql.SparkSession session, String sql, Map<String, ?> arguments) {
         return ((SparkSession) session)
                 .newDataFrame(relation -> {
                     var statement = relation.getSqlBuilder().setQuery(sql);

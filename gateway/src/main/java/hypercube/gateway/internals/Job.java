@@ -1,4 +1,4 @@
-package hypercube.gateway.result;
+package hypercube.gateway.internals;
 
 import java.io.IOException;
 import java.io.Serializable;
@@ -16,8 +16,8 @@ import scala.reflect.ClassTag$;
 import scala.runtime.AbstractFunction2;
 
 /** Runs a query as one SQL execution, and gathers one reply from each of its last stage's tasks. */
-final class Job {
-    interface Task<T> extends Serializable {
+public final class Job {
+    public interface Task<T> extends Serializable {
         T run(Iterator<InternalRow> rows, int tasks) throws IOException;
     }
 
@@ -25,7 +25,7 @@ final class Job {
 
     /** The replies are in the result's order, and come from exactly one attempt of each task. */
     @SuppressWarnings("unchecked")
-    static <T> List<T> run(Dataset<?> query, Task<T> task) {
+    public static <T> List<T> run(Dataset<?> query, Task<T> task) {
         var execution = query.queryExecution();
         return SQLExecution.withNewExecutionId(execution, Option.apply("hypercube"), () -> {
             RDD<InternalRow> rows = execution.toRdd();

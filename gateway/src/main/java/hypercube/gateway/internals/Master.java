@@ -1,4 +1,4 @@
-package hypercube.gateway.executors;
+package hypercube.gateway.internals;
 
 import java.util.List;
 import org.apache.spark.ExecutorAllocationClient;
@@ -8,21 +8,21 @@ import scala.collection.immutable.Map$;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** This driver's dealings with Spark's standalone master, which starts and stops executors. */
-record Master(SparkContext spark) {
-    List<String> executors() {
+public record Master(SparkContext spark) {
+    public List<String> executors() {
         return CollectionConverters.asJava(backend().getExecutorIds());
     }
 
-    int cores() {
+    public int cores() {
         return backend().totalCoreCount().get();
     }
 
     /** Stops no executor, but starts no more than this many. Returns whether the master has heard. */
-    boolean limit(int executors) {
+    public boolean limit(int executors) {
         return spark.requestTotalExecutors(executors, 0, Map$.MODULE$.empty());
     }
 
-    void release(List<String> executors) {
+    public void release(List<String> executors) {
         ExecutorAllocationClient client = backend();
         client.killExecutors(CollectionConverters.asScala(executors).toList(), false, false, true);
     }

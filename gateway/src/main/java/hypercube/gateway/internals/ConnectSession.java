@@ -1,0 +1,35 @@
+package hypercube.gateway.internals;
+
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connect.service.SessionKey;
+import org.apache.spark.sql.connect.service.SparkConnectService$;
+import org.apache.spark.sql.connect.service.SparkConnectSessionManager;
+import scala.Option;
+
+/** A client's session in Spark Connect, which may or may not be open. */
+public record ConnectSession(String user, String id) {
+    public static int countOf(String user) {
+        return all().listActiveSessions().count(session -> session.userId().equals(user));
+    }
+
+    public boolean isOpen() {
+        return all().getIsolatedSessionIfPresent(key()).isDefined();
+    }
+
+    /** Opens it if need be. Throws if it has been closed, or if its id is malformed. */
+    public SparkSession open() {
+        return all().getOrCreateIsolatedSession(key(), Option.empty()).session();
+    }
+
+    public void interrupt(String operationId) {
+        all().getIsolatedSessionIfPresent(key()).foreach(session -> session.interruptOperation(operationId));
+    }
+
+    private SessionKey key() {
+        return new SessionKey(user, id);
+    }
+
+    private static SparkConnectSessionManager all() {
+        return SparkConnectService$.MODULE$.sessionManager();
+    }
+}
