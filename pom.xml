@@ -14,6 +14,7 @@
 
   <!-- Each module imports only from those listed before it. -->
   <modules>
+    <module>fuzzing</module>
     <module>core</module>
     <module>spark</module>
     <module>store</module>

@@ -5,10 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Another process like the one that runs the tests. */
-public final class Jvm {
+final class Jvm {
     private Jvm() {}
 
-    public static ProcessBuilder running(Class<?> main, String... arguments) {
+    static ProcessBuilder running(Class<?> main, String... arguments) {
         List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java"));
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.addAll(List.of("-Xmx1g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));

@@ -3,7 +3,7 @@ package hypercube.cluster.layout;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.code_intelligence.jazzer.Jazzer;
+import hypercube.fuzzing.Campaign;
 import hypercube.store.error.CodedException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -14,33 +14,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Any bytes are either refused as bad input, or describe a cluster that can lose any one machine. */
 public class ClusterFileFuzzTest {
-    /** Coverage-guided; {@code -Dinputs=1000000} for a long run. */
     @Test
     @Tag("slow")
     void fuzzingFindsNoCrash(@TempDir Path corpus) throws Exception {
-        int inputs = Integer.getInteger("inputs", 30_000);
-        var fuzzer = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx512m",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Jazzer.class.getName(),
-                        "--target_class=" + getClass().getName(),
-                        "--instrumentation_includes=hypercube.**",
-                        "-seed=1",
-                        "-runs=" + inputs,
-                        corpus.toString(),
-                        Path.of("src/test/resources/cluster-files")
-                                .toAbsolutePath()
-                                .toString())
-                .directory(Path.of("target").toFile())
-                .redirectErrorStream(true)
-                .start();
-        var log = new String(fuzzer.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        var end = log.substring(Math.max(0, log.length() - 4000));
-        assertEquals(0, fuzzer.waitFor(), end);
-        assertTrue(log.contains("Done " + inputs + " runs"), end);
-        log.lines().filter(line -> line.contains("DONE")).forEach(System.out::println);
+        new Campaign(getClass(), corpus, 30_000)
+                .run(Path.of("src/test/resources/cluster-files")
+                        .toAbsolutePath()
+                        .toString());
     }
 
     public static void fuzzerTestOneInput(byte[] bytes) {

@@ -1,10 +1,8 @@
 package hypercube.core.tile;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.code_intelligence.jazzer.Jazzer;
+import hypercube.fuzzing.Campaign;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +21,6 @@ public class BlockFuzzTest {
     /** Constant columns take no room, so a few bytes can rightly hold a million rows, which would only slow the search. */
     private static final int MOST_ROWS = 500;
 
-    /** Coverage-guided; {@code -Dinputs=1000000} for a long run. */
     @Test
     @Tag("slow")
     void fuzzingFindsNoCrash(@TempDir Path corpus) throws Exception {
@@ -31,27 +28,7 @@ public class BlockFuzzTest {
             Rows rows = BlockTest.rows(new Random(Hash.route(seed)), 1 + seed % 9, COLUMNS.length);
             Files.write(corpus.resolve("seed" + seed), BlockTest.write(new BlockWriter(), rows, COLUMNS));
         }
-        int inputs = Integer.getInteger("inputs", 50_000);
-        Process fuzzer = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx512m",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Jazzer.class.getName(),
-                        "--target_class=" + getClass().getName(),
-                        "--instrumentation_includes=hypercube.**",
-                        "-seed=1",
-                        "-rss_limit_mb=0",
-                        "-runs=" + inputs,
-                        corpus.toString())
-                .directory(Path.of("target").toFile())
-                .redirectErrorStream(true)
-                .start();
-        String log = new String(fuzzer.getInputStream().readAllBytes(), UTF_8);
-        String end = log.substring(Math.max(0, log.length() - 4000));
-        assertEquals(0, fuzzer.waitFor(), end);
-        assertTrue(log.contains("Done " + inputs + " runs"), end);
-        log.lines().filter(line -> line.contains("DONE")).forEach(System.out::println);
+        new Campaign(getClass(), corpus, 50_000).run();
     }
 
     /** The input is also given a right length and checksum, or no mutation would reach the decoder. */

@@ -1,8 +1,6 @@
 package hypercube.gateway.sql;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-
-import com.code_intelligence.jazzer.Jazzer;
+import hypercube.fuzzing.Campaign;
 import hypercube.gateway.Failure;
 import hypercube.gateway.Setting;
 import hypercube.gateway.access.FunctionGuard;
@@ -39,7 +37,6 @@ public class StatementFuzzTest {
 
     private static SparkSession session;
 
-    /** Coverage-guided; {@code -Dinputs=1000000} for a long run. */
     @Test
     @Tag("slow")
     void fuzzingFindsNoCrash(@TempDir Path folder) throws Exception {
@@ -47,30 +44,12 @@ public class StatementFuzzTest {
         for (String seed : Files.readAllLines(Path.of("src/test/resources/statements.sql"))) {
             Files.writeString(Files.createTempFile(corpus, "seed", ""), seed);
         }
-        Path log = Path.of("target/statement-fuzz.log");
-        Process fuzzer = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "@../jvm.options",
-                        "-Xmx3g",
-                        "-XX:-OmitStackTraceInFastThrow",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        Jazzer.class.getName(),
-                        "--target_class=" + getClass().getName(),
+        new Campaign(getClass(), corpus, 5000, 3072)
+                .run(
                         "--target_args=" + folder,
-                        "--instrumentation_includes=hypercube.**",
                         "--custom_hook_includes=hypercube.**",
                         "--disabled_hooks=com.code_intelligence.jazzer.sanitizers.RegexRoadblocks",
-                        "--reproducer_path=target",
-                        "-artifact_prefix=target/",
-                        "-max_len=200",
-                        "-seed=" + Integer.getInteger("seed", 1),
-                        "-runs=" + Integer.getInteger("inputs", 5000),
-                        corpus.toString())
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
-        assertEquals(0, fuzzer.waitFor(), "See " + log.toAbsolutePath());
+                        "-max_len=200");
     }
 
     public static void fuzzerInitialize(String[] folder) throws IOException {

@@ -2,10 +2,8 @@ package hypercube.store.version;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.code_intelligence.jazzer.Jazzer;
-import hypercube.store.Jvm;
+import hypercube.fuzzing.Campaign;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,28 +36,13 @@ public class ManifestTest {
         }
     }
 
-    /** Coverage-guided; {@code -Dinputs=1000000} for a long run. */
     @Test
     @Tag("slow")
     void fuzzingFindsNoCrash(@TempDir Path corpus) throws Exception {
         String manifest = new String(Manifest.encode(VERSION), UTF_8);
         Files.writeString(corpus.resolve("seed"), manifest.substring(manifest.indexOf('{')));
-        int inputs = Integer.getInteger("inputs", 10_000);
-        Process fuzzer = Jvm.running(
-                        Jazzer.class,
-                        "--target_class=" + ManifestTest.class.getName(),
-                        "--instrumentation_includes=hypercube.**:com.fasterxml.jackson.**",
-                        "-seed=1",
-                        "-rss_limit_mb=0", // It would count the memory of the parent process; -Xmx bounds the heap.
-                        "-runs=" + inputs,
-                        corpus.toString())
-                .directory(Path.of("target").toFile())
-                .start();
-        String log = new String(fuzzer.getInputStream().readAllBytes(), UTF_8);
-        String end = log.substring(Math.max(0, log.length() - 4000));
-        assertEquals(0, fuzzer.waitFor(), end);
-        assertTrue(log.contains("Done " + inputs + " runs"), end);
-        log.lines().filter(line -> line.contains("DONE")).forEach(System.out::println);
+        new Campaign(getClass(), corpus, 10_000)
+                .run("--instrumentation_includes=hypercube.**:com.fasterxml.jackson.**");
     }
 
     /** The input is also given a right checksum, or no mutation would reach the parser. */
