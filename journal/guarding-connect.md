@@ -50,3 +50,9 @@ cores; the greedy tasks held a share of the four throughout.
 
 Spark takes no core from a task that has begun, so fairness holds only among short tasks. And with no isolation of memory, an analyst
 who wants to can bring a gateway down; docs/security.md says so.
+
+## Kerberos
+
+The first recipe, a ticket cache on every machine and no code of ours, was written untested. Spark's source shows why it could not
+work: a standalone executor runs its tasks as a user made afresh, which inherits tokens but no ticket, and the standalone master hands
+out no tokens. A plug-in, `server/Kerberos`, now logs each process in from a keytab and has each executor fetch its own token.

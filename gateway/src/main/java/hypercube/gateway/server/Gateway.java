@@ -36,7 +36,7 @@ public final class Gateway {
 
     private static SparkContext start(SparkConf conf) throws Exception {
         Optional<String> adminToken = Security.apply(conf);
-        DriverSettings.addTo(ServerSettings.addTo(conf));
+        DriverSettings.addTo(ServerSettings.addTo(Kerberos.addTo(conf)));
         var pool = new ExecutorPool(conf);
 
         SparkContext spark = SparkSession.builder()
