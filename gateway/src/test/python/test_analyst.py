@@ -45,6 +45,18 @@ def test_rows_wait_until_their_estimate_is_announced(ann):
         assert run.result().first().rings == 3 * ACCOUNTS
 
 
+def test_work_outside_the_cube_shows_progress(ann):
+    half_endless = "SELECT sum(hash(id)) FROM (FROM range(0, 2, 1, 2) UNION ALL FROM range(0, 1000000000000, 1, 2))"
+    with ThreadPoolExecutor() as threads:
+        threads.submit(ann.sql, "CALL run(:sql, id => 'half')", {"sql": half_endless})
+        try:
+            while (status := ann.sql("CALL status('half', 100)").first()).progress == 0:
+                pass
+        finally:
+            ann.sql("CALL cancel('half')")
+    assert (status.phase, status.progress) == ("step 1", 0.5)
+
+
 def test_dataframes_views_and_functions(ann):
     edges = ann.table("edges")
     watched = ann.createDataFrame([(1,), (2,)], "account bigint")
@@ -60,6 +72,7 @@ def test_dataframes_views_and_functions(ann):
     ranked.show()
     ranked.explain()
     assert ann.catalog.tableExists("edges")
+    assert [table.name for table in ann.catalog.listTables()] == ["edges"]
 
 
 @pytest.mark.parametrize(

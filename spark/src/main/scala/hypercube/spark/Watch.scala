@@ -22,6 +22,9 @@ final class Watch private[spark] (onEstimate: Consumer[Estimate], onClose: () =>
     new Report(estimate, followed.flatMap(_.report).asJava, otherRows, lent.flatMap(_.report).map(_.rows).sum)
   }
 
+  /** Until it has, the phase and the progress say nothing. */
+  def hasRounds(): Boolean = synchronized(rounds.nonEmpty)
+
   /** "surveying", "packing" or "joining". Rows move only in the last, after the estimate. */
   def phase(): String = synchronized(rounds).lastOption.fold("surveying")(_.phase)
 

@@ -48,6 +48,7 @@ public final class Query {
     private volatile Duration queued;
     private volatile Duration took;
     private volatile Watch watch;
+    private volatile Steps steps;
     private volatile Report report = NO_JOIN;
     private volatile Estimate estimate;
     private volatile Failure failure;
@@ -127,9 +128,13 @@ public final class Query {
     public Status status() {
         State now = state;
         Watch running = watch;
-        return running == null
-                ? new Status(now, now.word(), now == State.COMPLETE ? 1 : 0, Optional.ofNullable(estimate))
-                : new Status(now, running.phase(), running.progress(), Optional.ofNullable(estimate));
+        Optional<Estimate> soFar = Optional.ofNullable(estimate);
+        if (running == null) {
+            return new Status(now, now.word(), now == State.COMPLETE ? 1 : 0, soFar);
+        }
+        return (running.hasRounds() ? Optional.<Steps.Step>empty() : steps.latest())
+                .map(step -> new Status(now, "step " + step.number(), step.fraction(), soFar))
+                .orElseGet(() -> new Status(now, running.phase(), running.progress(), soFar));
     }
 
     public Report report() {
@@ -158,7 +163,8 @@ public final class Query {
         return Optional.ofNullable(facts.get(field));
     }
 
-    void start(Watch watch) {
+    void start(Watch watch, Steps steps) {
+        this.steps = steps;
         this.watch = watch;
         state = State.RUNNING;
         queued = elapsed();

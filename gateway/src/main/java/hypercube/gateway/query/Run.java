@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.spark.SparkContext;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.classic.SparkSession;
 
 /** A query's way through the gateway: it arrives, waits for workers and for its turn, runs, and ends. */
@@ -81,7 +82,7 @@ public final class Run {
         spark.setLocalProperty(POOL, "share-" + pool);
         spark.setLocalProperty(Desk.CALLER, request.user().name());
         watch = Hypercube.watch(session, query::estimated);
-        query.start(watch);
+        query.start(watch, new Steps(new JavaSparkContext(spark).statusTracker(), jobGroup));
         cancelWhenStopped(query, spark, jobGroup);
     }
 
