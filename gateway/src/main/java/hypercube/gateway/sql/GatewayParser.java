@@ -20,6 +20,7 @@ import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
+import scala.collection.immutable.List$;
 import scala.collection.immutable.Map;
 import scala.collection.immutable.Seq;
 
@@ -68,9 +69,10 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
         return spark.parseFunctionIdentifier(sql);
     }
 
+    /** Our tables are in no database, and {@code catalog.listTables()} has that empty name parsed. */
     @Override
     public Seq<String> parseMultipartIdentifier(String sql) throws ParseException {
-        return spark.parseMultipartIdentifier(sql);
+        return sql.isEmpty() ? List$.MODULE$.empty() : spark.parseMultipartIdentifier(sql);
     }
 
     @Override
