@@ -59,7 +59,7 @@ final class QueryCommand extends ClientCommand {
     void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
         String sql = query.sql();
         if (out != null && Destination.of(out) instanceof LocalFolder folder) {
-            Draft.requireAbsent(folder.path());
+            Draft.requireFree(folder.path());
         }
         options.applyTo(gateways);
         for (int run = 1; run < repeat; run++) {

@@ -147,6 +147,7 @@ class CommandsTest {
                         "edges=5",
                         "--workers",
                         "4"),
+                List.of("BAD_OPTION", "100000", "query", TRIANGLE, "--workers", "1000000"),
                 List.of("BAD_OPTION", "TABLE=PATH", "load", "edges"),
                 List.of("BAD_OPTION", "--workers", "query", TRIANGLE, "--workers", "0"),
                 List.of("BAD_OPTION", "06:00", "night", "batch", "--out", "never", "--deadline", "dawn"),

@@ -18,6 +18,8 @@ public record Failure(ErrorCode code, String message) {
     private static final Pattern STORAGE = Pattern.compile("BlockMissingException|Could not obtain block"
             + "|SafeModeException|StandbyException|NotReplicatedYetException|minReplication nodes"
             + "|All datanodes .* are bad|Failed to replace a bad datanode|Call From .* failed on");
+    private static final Pattern BAD_SETTING =
+            Pattern.compile("IllegalArgumentException: spark\\.hypercube\\.\\w+ must be |\\[INVALID_CONF_VALUE");
     private static final Pattern LOST_GATEWAY = Pattern.compile("\\b(UNAVAILABLE|DEADLINE_EXCEEDED):"
             + "|RETRIES_EXCEEDED|INVALID_HANDLE\\.|INTERNAL: (RST_STREAM|Encountered end-of-stream|Connection closed)");
 
@@ -57,6 +59,9 @@ public record Failure(ErrorCode code, String message) {
         }
         if (cause instanceof AnalysisException analysis) {
             return found(ErrorCode.BAD_SQL, gist(analysis.getMessage()));
+        }
+        if (BAD_SETTING.matcher(text).find()) {
+            return found(ErrorCode.BAD_OPTION, firstLine(cause));
         }
         if (cause instanceof InterruptedException
                 || text.matches("(?s).*\\[(OPERATION_CANCELED|SPARK_JOB_CANCELLED)].*")) {

@@ -31,7 +31,7 @@ public final class Draft implements AutoCloseable {
     }
 
     static Draft of(Path target) {
-        requireAbsent(target);
+        requireFree(target);
         var absolute = target.toAbsolutePath().normalize();
         var nearest = absolute.getParent();
         while (!Files.exists(nearest)) {
@@ -46,8 +46,10 @@ public final class Draft implements AutoCloseable {
         }
     }
 
-    public static void requireAbsent(Path target) {
-        if (Files.exists(target, NOFOLLOW_LINKS)) {
+    /** An empty folder will do, as {@code mktemp -d} makes one: the rename replaces it. */
+    public static void requireFree(Path target) {
+        String[] inside = Files.isSymbolicLink(target) ? null : target.toFile().list();
+        if (Files.exists(target, NOFOLLOW_LINKS) && (inside == null || inside.length > 0)) {
             throw new CodedException(
                     ErrorCode.OUTPUT_EXISTS, target + " already exists. Remove it, or choose another --out.");
         }
@@ -71,7 +73,7 @@ public final class Draft implements AutoCloseable {
             Files.move(folder, target, ATOMIC_MOVE);
             sync(target.getParent());
         } catch (IOException failed) {
-            requireAbsent(target);
+            requireFree(target);
             throw new UncheckedIOException(failed);
         }
     }

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +22,16 @@ class DraftTest {
             draft.append("rows", new byte[1]);
         }
         assertArrayEquals(new String[0], folder.toFile().list());
+    }
+
+    @Test
+    void anEmptyFolderIsReplaced() throws IOException {
+        var target = Files.createDirectory(folder.resolve("empty"));
+        try (var draft = Draft.of(target)) {
+            draft.append("rows", new byte[1]);
+            draft.publish();
+        }
+        assertArrayEquals(new String[] {"rows"}, target.toFile().list());
     }
 
     @Test

@@ -95,7 +95,7 @@ final class ParquetInput {
             return new Described(new Columns(file.getPath().toString(), schema), nanos);
         } catch (Exception failure) { // Scala throws checked exceptions undeclared.
             if (failure instanceof AnalysisException analysis) {
-                throw unsupported(file, analysis.getSimpleMessage());
+                throw unsupported(file, analysis.getSimpleMessage().replaceFirst("\\.? SQLSTATE.*", ""));
             }
             throw failure;
         }
@@ -131,6 +131,8 @@ final class ParquetInput {
 
     private static CodedException unsupported(FileStatus file, String what) {
         return new CodedException(
-                ErrorCode.UNSUPPORTED_INPUT, "%s holds a type that Spark lacks: %s".formatted(file.getPath(), what));
+                ErrorCode.UNSUPPORTED_INPUT,
+                "%s holds a type that Spark lacks: %s. Write that column as text, and load again."
+                        .formatted(file.getPath(), what));
     }
 }
