@@ -13,9 +13,6 @@ import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.parquet.io.DelegatingPositionOutputStream;
-import org.apache.parquet.io.OutputFile;
-import org.apache.parquet.io.PositionOutputStream;
 import org.apache.spark.api.java.function.FlatMapFunction;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.Dataset;
@@ -95,7 +92,7 @@ public record FileWriter(
 
     /** Keys and times seldom repeat: a dictionary for them would be built only to be dropped, and deltas pack them. */
     private ParquetWriter<InternalRow> open(FSDataOutputStream out, Configuration configuration) throws IOException {
-        var builder = new RowWriterBuilder(new Target(out))
+        var builder = new RowWriterBuilder(out)
                 .withConf(configuration)
                 .withCompressionCodec(CompressionCodecName.SNAPPY)
                 .withWriterVersion(WriterVersion.PARQUET_2_0)
@@ -108,36 +105,5 @@ public record FileWriter(
             }
         }
         return builder.build();
-    }
-
-    /** Parquet's view of the stream. Closing it stays with us, so that a failed sync cannot go unnoticed. */
-    private record Target(FSDataOutputStream out) implements OutputFile {
-        @Override
-        public PositionOutputStream create(long blockSizeHint) {
-            return new DelegatingPositionOutputStream(out) {
-                @Override
-                public long getPos() {
-                    return out.getPos();
-                }
-
-                @Override
-                public void close() {}
-            };
-        }
-
-        @Override
-        public PositionOutputStream createOrOverwrite(long blockSizeHint) {
-            return create(blockSizeHint);
-        }
-
-        @Override
-        public boolean supportsBlockSize() {
-            return false;
-        }
-
-        @Override
-        public long defaultBlockSize() {
-            return 0;
-        }
     }
 }

@@ -1,16 +1,19 @@
 package hypercube.store.table;
 
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.api.WriteSupport;
+import org.apache.parquet.io.DelegatingPositionOutputStream;
 import org.apache.parquet.io.OutputFile;
+import org.apache.parquet.io.PositionOutputStream;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetWriteSupport;
 
 /** Builds a Parquet writer of Spark's rows, whose schema is given in the configuration. */
 public final class RowWriterBuilder extends ParquetWriter.Builder<InternalRow, RowWriterBuilder> {
-    public RowWriterBuilder(OutputFile file) {
-        super(file);
+    public RowWriterBuilder(FSDataOutputStream out) {
+        super(new Target(out));
     }
 
     @Override
@@ -22,5 +25,36 @@ public final class RowWriterBuilder extends ParquetWriter.Builder<InternalRow, R
     @SuppressWarnings("deprecation")
     protected WriteSupport<InternalRow> getWriteSupport(Configuration configuration) {
         return new ParquetWriteSupport();
+    }
+
+    /** Parquet's view of the stream. Closing it stays with the caller, so that a failed sync cannot go unnoticed. */
+    private record Target(FSDataOutputStream out) implements OutputFile {
+        @Override
+        public PositionOutputStream create(long blockSizeHint) {
+            return new DelegatingPositionOutputStream(out) {
+                @Override
+                public long getPos() {
+                    return out.getPos();
+                }
+
+                @Override
+                public void close() {}
+            };
+        }
+
+        @Override
+        public PositionOutputStream createOrOverwrite(long blockSizeHint) {
+            return create(blockSizeHint);
+        }
+
+        @Override
+        public boolean supportsBlockSize() {
+            return false;
+        }
+
+        @Override
+        public long defaultBlockSize() {
+            return 0;
+        }
     }
 }
