@@ -80,7 +80,7 @@ public final class ExecutorPool implements Workers {
         master = new Master(spark);
         Runnable tick = () -> {
             try {
-                adjust(desk, spark);
+                adjust(desk);
             } catch (Exception e) {
                 LoggerFactory.getLogger(ExecutorPool.class).warn("The master does not answer: {}", e.toString());
             }
@@ -112,12 +112,11 @@ public final class ExecutorPool implements Workers {
         return machines * coresEach;
     }
 
-    private void adjust(Desk desk, SparkContext spark) {
+    private void adjust(Desk desk) {
         peers.ask();
         List<Demand> others = peers.answering();
         boolean rivals = others.stream().anyMatch(Demand::busy);
-        if (!desk.queries().live().isEmpty()
-                || spark.dagScheduler().activeJobs().nonEmpty()) {
+        if (!desk.queries().live().isEmpty() || master.hasJobs()) {
             lastQuery.markIf(true);
             lastShared.markIf(rivals && mine.held() > 0 && lastIdle.olderThan(GAP));
         }

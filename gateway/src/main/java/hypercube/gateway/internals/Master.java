@@ -3,14 +3,26 @@ package hypercube.gateway.internals;
 import java.util.List;
 import org.apache.spark.ExecutorAllocationClient;
 import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.ExecutorProcessLost;
+import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.RemoveExecutor;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
+import scala.Option;
 import scala.collection.immutable.Map$;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** This driver's dealings with Spark's standalone master, which starts and stops executors. */
+/** This driver's dealings with its executors, and with Spark's standalone master, which starts and stops them. */
 public record Master(SparkContext spark) {
+    /** Not while the driver is starting. */
+    public boolean isThere() {
+        return spark.schedulerBackend() instanceof CoarseGrainedSchedulerBackend;
+    }
+
     public List<String> executors() {
         return CollectionConverters.asJava(backend().getExecutorIds());
+    }
+
+    public boolean hasJobs() {
+        return spark.dagScheduler().activeJobs().nonEmpty();
     }
 
     public int cores() {
@@ -25,6 +37,18 @@ public record Master(SparkContext spark) {
     public void release(List<String> executors) {
         ExecutorAllocationClient client = backend();
         client.killExecutors(CollectionConverters.asScala(executors).toList(), false, false, true);
+    }
+
+    /** This driver counts it as lost at once, whether or not the master can be reached. */
+    public void giveUp(String executor, String why) {
+        backend()
+                .driverEndpoint()
+                .send(new RemoveExecutor(executor, new ExecutorProcessLost(why, Option.empty(), false)));
+    }
+
+    public void kill(String executor) {
+        backend()
+                .doKillExecutors(CollectionConverters.asScala(List.of(executor)).toList());
     }
 
     private CoarseGrainedSchedulerBackend backend() {

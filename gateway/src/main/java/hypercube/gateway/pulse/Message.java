@@ -1,12 +1,17 @@
 package hypercube.gateway.pulse;
 
+import hypercube.gateway.internals.BlockServer;
 import java.io.Serializable;
 import java.util.List;
 
 /** What passes between a {@link Pulse} and the {@link RollCall}. */
 sealed interface Message extends Serializable {
     /** An executor, and where it serves its blocks. */
-    record Address(String executor, String host, int port) implements Serializable {}
+    record Address(String executor, String host, int port) implements Serializable {
+        void hangUp() {
+            new BlockServer(host, port).hangUp();
+        }
+    }
 
     /** @param heard how many dismissals it has been told of; negative if it is new, and need hear of none */
     record Beat(Address from, long freeBytes, int heard) implements Message {}

@@ -1,6 +1,7 @@
 package hypercube.gateway.pulse;
 
 import hypercube.gateway.Setting;
+import hypercube.gateway.internals.BlockServer;
 import hypercube.gateway.pulse.Message.Address;
 import hypercube.gateway.pulse.Message.Beat;
 import hypercube.gateway.pulse.Message.MayLeave;
@@ -12,11 +13,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.ExceptionFailure;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskFailedReason;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
-import org.apache.spark.executor.ExecutorExitCode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,13 +30,10 @@ final class Pulse implements ExecutorPlugin {
 
     @Override
     public void init(PluginContext context, Map<String, String> extra) {
-        var blocks = SparkEnv.get().blockManager();
+        var blocks = BlockServer.here();
         gateway = context;
-        here = new Address(
-                context.executorID(),
-                blocks.blockManagerId().host(),
-                blocks.blockManagerId().port());
-        folders = List.of(blocks.diskBlockManager().localDirs());
+        here = new Address(context.executorID(), blocks.host(), blocks.port());
+        folders = BlockServer.foldersHere();
         long beatMillis = Setting.PATIENCE.duration(context.conf()).toMillis() / Roll.LOOKS * Roll.BEAT;
         Executors.newSingleThreadScheduledExecutor(RollCall.THREADS)
                 .scheduleWithFixedDelay(this::beat, 0, beatMillis, TimeUnit.MILLISECONDS);
@@ -54,7 +50,7 @@ final class Pulse implements ExecutorPlugin {
                 long held = folders.stream().mapToLong(FileUtils::sizeOf).sum();
                 if (gateway.ask(new MayLeave(here.executor(), held)).equals(true)) {
                     folders.forEach(FileUtils::deleteQuietly);
-                    Runtime.getRuntime().halt(ExecutorExitCode.DISK_STORE_FAILED_TO_CREATE_DIR());
+                    Runtime.getRuntime().halt(BlockServer.NO_ROOM);
                 }
             } catch (Exception e) {
                 LOG.warn("The disk is full, and it is not known whether others have room: {}", e.toString());
@@ -67,7 +63,7 @@ final class Pulse implements ExecutorPlugin {
             long free = folders.stream().mapToLong(File::getUsableSpace).min().orElseThrow();
             var news = (News) gateway.ask(new Beat(here, free, heard));
             heard = news.total();
-            news.dismissed().forEach(Lines::hangUp);
+            news.dismissed().forEach(Address::hangUp);
         } catch (Exception e) {
             LOG.warn("The gateway does not answer: {}", e.toString());
         }

@@ -2,11 +2,11 @@ package hypercube.gateway.pulse;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import hypercube.gateway.Setting;
+import hypercube.gateway.internals.Master;
 import hypercube.gateway.pulse.Message.Address;
 import hypercube.gateway.pulse.Message.Beat;
 import hypercube.gateway.pulse.Message.MayLeave;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -17,12 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.PluginContext;
-import org.apache.spark.scheduler.ExecutorProcessLost;
-import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.RemoveExecutor;
-import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
 import org.slf4j.LoggerFactory;
-import scala.Option;
-import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Dismisses an executor that has been silent for the gateway's whole patience, or for a third of it if its machine's
@@ -34,12 +29,12 @@ final class RollCall implements DriverPlugin {
 
     private final Roll roll = new Roll();
     private final ExecutorService askers = Executors.newCachedThreadPool(THREADS);
-    private SparkContext spark;
+    private Master master;
     private Optional<Witness> witness;
 
     @Override
     public Map<String, String> init(SparkContext spark, PluginContext context) {
-        this.spark = spark;
+        master = new Master(spark);
         Duration patience = Setting.PATIENCE.duration(context.conf());
         witness = Setting.WITNESS_PORT
                 .find(context.conf())
@@ -57,8 +52,8 @@ final class RollCall implements DriverPlugin {
     }
 
     private void look() {
-        if (spark.schedulerBackend() instanceof CoarseGrainedSchedulerBackend backend) {
-            var look = roll.look(Set.copyOf(CollectionConverters.asJava(backend.getExecutorIds())));
+        if (master.isThere()) {
+            var look = roll.look(Set.copyOf(master.executors()));
             look.overdue().forEach(executor -> dismiss(executor, "it has long been silent"));
             if (witness.isPresent()) {
                 look.suspects().stream()
@@ -80,11 +75,9 @@ final class RollCall implements DriverPlugin {
 
     private void dismiss(String executor, String why) {
         LoggerFactory.getLogger(RollCall.class).warn("Executor {} is given up: {}", executor, why);
-        var backend = (CoarseGrainedSchedulerBackend) spark.schedulerBackend();
-        backend.driverEndpoint()
-                .send(new RemoveExecutor(executor, new ExecutorProcessLost(why, Option.empty(), false)));
-        roll.dismiss(executor).forEach(Lines::hangUp);
+        master.giveUp(executor, why);
+        roll.dismiss(executor).forEach(Address::hangUp);
         // One that hangs cannot stop itself, and its machine is to get another.
-        backend.doKillExecutors(CollectionConverters.asScala(List.of(executor)).toList());
+        master.kill(executor);
     }
 }

@@ -1,7 +1,7 @@
 package hypercube.gateway.server;
 
-import hypercube.gateway.pulse.PulsePlugin;
 import hypercube.gateway.internals.ConnectService;
+import hypercube.gateway.pulse.PulsePlugin;
 import java.util.Map;
 import org.apache.spark.SparkConf;
 

@@ -1,29 +1,41 @@
-package hypercube.gateway.pulse;
+package hypercube.gateway.internals;
 
 import static org.apache.commons.lang3.reflect.FieldUtils.readField;
 import static org.apache.commons.lang3.reflect.FieldUtils.writeField;
 
-import hypercube.gateway.pulse.Message.Address;
+import java.io.File;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.executor.ExecutorExitCode;
 import org.apache.spark.network.client.TransportClient;
 
-/** This process's connections for blocks: tiles, broadcasts, tasks' code and large results. Spark keeps them private. */
-final class Lines {
+/** Where an executor serves its blocks: tiles, broadcasts, tasks' code and large results. */
+public record BlockServer(String host, int port) {
+    /** The exit code of an executor that has nowhere to keep them. */
+    public static final int NO_ROOM = ExecutorExitCode.DISK_STORE_FAILED_TO_CREATE_DIR();
+
     /** Spark tries once more after a second, and must not get through to a frozen machine's kernel. */
     private static final long BARRED_MILLIS = 1000;
 
-    private Lines() {}
+    public static BlockServer here() {
+        var id = SparkEnv.get().blockManager().blockManagerId();
+        return new BlockServer(id.host(), id.port());
+    }
 
-    /** Fails every fetch from there now. Otherwise each would wait until the connection had been idle for long. */
-    static void hangUp(Address gone) {
+    public static List<File> foldersHere() {
+        return List.of(SparkEnv.get().blockManager().diskBlockManager().localDirs());
+    }
+
+    /** Fails this process's fetches from there now. Otherwise each would wait until the connection had been idle for long. */
+    public void hangUp() {
         try {
             var factory = readField(SparkEnv.get().blockManager().blockTransferService(), "clientFactory", true);
             var pools = (Map<?, ?>) readField(factory, "connectionPool", true);
-            var pool = pools.get(InetSocketAddress.createUnresolved(gone.host(), gone.port()));
+            var pool = pools.get(InetSocketAddress.createUnresolved(host, port));
             if (pool != null) {
                 writeField(pool, "lastConnectionFailed", System.currentTimeMillis() + BARRED_MILLIS, true);
                 Arrays.stream((TransportClient[]) readField(pool, "clients", true))
