@@ -105,17 +105,42 @@ final class Odds {
         return lump;
     }
 
-    /** How many times more pairs of two atoms agree on a variable than averages say, because of heavy values. */
+    /** How many times more pairs of two atoms agree on a variable than averages say, because busy values are busy in both. */
     double skew(int atom, int other, int variable) {
         return skews.computeIfAbsent(List.of(Math.min(atom, other), Math.max(atom, other), variable), key -> {
             Slots left = slots[atom][variable];
             Slots right = slots[other][variable];
-            double pairs = IntStream.concat(IntStream.of(left.heavy), IntStream.of(right.heavy))
+            int[] heavy = IntStream.concat(IntStream.of(left.heavy), IntStream.of(right.heavy))
                     .distinct()
+                    .toArray();
+            double hubs = IntStream.of(heavy)
                     .mapToDouble(slot -> left.excess(slot) * right.excess(slot))
                     .sum();
-            return 1 + pairs * Math.max(distinct[atom][variable], distinct[other][variable]);
+            double values = Math.max(distinct[atom][variable], distinct[other][variable]);
+            return Math.max(1, agreeing(left, right, heavy) * values) + hubs * values;
         });
+    }
+
+    /**
+     * At least what fraction of pairs agree, outside the skipped slots. Values fall into slots at random, so the
+     * covariance of two tallies measures the size of their join.
+     */
+    private static double agreeing(Slots left, Slots right, int[] skipped) {
+        var isSkipped = new BitSet();
+        IntStream.of(skipped).forEach(isSkipped::set);
+        double count = 0, x = 0, y = 0, xx = 0, yy = 0, xy = 0;
+        for (int slot = isSkipped.nextClearBit(0); slot < left.counts.length; slot = isSkipped.nextClearBit(slot + 1)) {
+            double own = left.counts[slot] / left.total;
+            double theirs = right.counts[slot] / right.total;
+            count++;
+            x += own;
+            y += theirs;
+            xx += own * own;
+            yy += theirs * theirs;
+            xy += own * theirs;
+        }
+        double noise = Math.sqrt(Math.max(0, (xx - x * x / count) * (yy - y * y / count) / count));
+        return xy - x * y / count - 2 * noise;
     }
 
     /** What bounds with some scanned atoms leave of an atom's rows: all of them, and those on the best measure to seek by. */

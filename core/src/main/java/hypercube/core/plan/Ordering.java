@@ -8,8 +8,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -21,22 +23,25 @@ final class Ordering {
     /** The beam is this wide over the square of the atoms, so that the search takes about as long for any query. */
     private static final int EFFORT = 1024;
 
-    private static final double STEP_NANOS = 30;
+    /** Enough to compare grids by. */
+    private static final int HASTY_EFFORT = 128;
+
     private static final double HEAVY_FRACTION = 1.0 / Parts.COUNT;
     private static final double WORTH_GROUPING_ROWS = 8;
 
     private final Odds odds;
     private final Walk unshared;
+    private final Map<List<Double>, Double> loopNanos = new HashMap<>();
 
     Ordering(Facts facts) {
         this.odds = new Odds(facts);
         this.unshared =
-                cheapest(Arrays.stream(odds.holders).mapToDouble(any -> 1).toArray());
+                cheapest(Arrays.stream(odds.holders).mapToDouble(any -> 1).toArray(), EFFORT);
     }
 
     JoinOrder best(Shares shares) {
         double[] byVariable = byVariable(shares);
-        Walk walk = cheapest(byVariable);
+        Walk walk = cheapest(byVariable, EFFORT);
         List<JoinOrder.Step> steps = new ArrayList<>(walk.steps());
         var first = (JoinOrder.Scan) steps.get(0);
         if (first.binds().isEmpty()) {
@@ -49,15 +54,13 @@ final class Ordering {
         return new JoinOrder(steps, division(steps, byVariable), walk.seldomRead());
     }
 
-    /** What all regions together take to build their indexes and run their loops, if no band repeats a row. */
-    double nanos(Shares shares) {
+    /** What the loops of all regions take together, if no band repeats a row. */
+    double loopNanos(Shares shares) {
         double[] byVariable = byVariable(shares);
-        return cheapest(byVariable).nanos() * Arrays.stream(byVariable).reduce(1, (left, right) -> left * right);
-    }
-
-    /** The steps of the whole join, were it one cell. */
-    double steps() {
-        return unshared.nanos() / STEP_NANOS;
+        return loopNanos.computeIfAbsent(
+                Arrays.stream(byVariable).boxed().toList(),
+                key -> cheapest(byVariable, HASTY_EFFORT).loopNanos()
+                        * Arrays.stream(byVariable).reduce(1, (left, right) -> left * right));
     }
 
     double tuples() {
@@ -114,8 +117,8 @@ final class Ordering {
         return byVariable;
     }
 
-    private Walk cheapest(double[] shares) {
-        int width = Math.max(1, EFFORT / odds.query.size() / odds.query.size());
+    private Walk cheapest(double[] shares, int effort) {
+        int width = Math.max(1, effort / odds.query.size() / odds.query.size());
         Walk best = null;
         for (List<Walk> beam = List.of(new Walk(odds, shares)); !beam.isEmpty(); ) {
             List<Walk> longer = new ArrayList<>();

@@ -22,8 +22,9 @@ import java.util.stream.Stream;
 public final class Planner {
     private static final double SHIP_NANOS = 200;
     private static final double LOCAL_SHIP_NANOS = 100;
-    private static final double VISIT_NANOS = 60;
-    private static final double STEP_NANOS = 30;
+    /** What a region spends on a row beyond what the walk foresees, which knows neither bands nor pieces. */
+    private static final double VISIT_NANOS = 15;
+
     private static final double REQUEST_NANOS = 100_000;
     private static final double CELL_NANOS = 5e6;
     /** A cell with more of the rows than this could not be fetched again within the ledger's slack. */
@@ -177,9 +178,11 @@ public final class Planner {
     private double workNanos(Shares shares) {
         double requests =
                 capacity.machines() * Math.min(4.0, shares.layout().parties().size());
+        double repeats = fits(shares) ? 1 : Refinement.repeats(shares, refinement(shares));
+        double indexed = fits(shares) ? shares.indexed() : shares.visits();
         return (capacity.machines() > 1 ? SHIP_NANOS : LOCAL_SHIP_NANOS) * shares.rows()
-                + VISIT_NANOS * shares.visits() * (fits(shares) ? 1 : Refinement.repeats(shares, refinement(shares)))
-                + STEP_NANOS * ordering.steps()
+                + (Walk.INDEX_NANOS * indexed + VISIT_NANOS * shares.visits()) * repeats
+                + ordering.loopNanos(shares)
                 + shares.cells() * (CELL_NANOS + REQUEST_NANOS * requests);
     }
 

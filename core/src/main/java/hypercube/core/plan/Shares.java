@@ -50,7 +50,14 @@ record Shares(Facts facts, Layout layout, int[] shares) {
         return load(party) / (layout.core() == 0 ? 1 : layout.folding(shares[0]).mostTiles()[party]);
     }
 
-    /** The rows that all points index between them. Folding saves shipping these, and not looking at them. */
+    /** The rows in all cells' indexes. A cell indexes a tile once for each atom that reads it there. */
+    double indexed() {
+        return parties()
+                .mapToDouble(party -> Math.min(points() * tileRows(party), rows(party)) * uses(party))
+                .sum();
+    }
+
+    /** The rows that all points look at between them. Folding saves shipping these, and not looking at them. */
     double visits() {
         return parties()
                 .mapToDouble(party -> points() * tileRows(party) * uses(party))

@@ -6,14 +6,17 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The first steps of a join order, with what they would cost in one region and how many partial tuples they would leave.
  * Columns are taken to be independent, but for heavy values.
  */
 final class Walk {
-    private static final double INDEX_NANOS = 30;
-    private static final double FIRST_INDEX_NANOS = 15;
+    static final double INDEX_NANOS = 40;
+    /** A row of the first atom needs no hash table and seldom any sorting. */
+    private static final double SPARED_INDEX_NANOS = 15;
+
     private static final double LOOKUP_NANOS = 15;
     private static final double SEARCH_STEP_NANOS = 3;
     private static final double ROW_NANOS = 6;
@@ -95,6 +98,12 @@ final class Walk {
     /** With the least that its tuples will yet cost. */
     double nanos() {
         return nanos + OUTPUT_NANOS * tuples;
+    }
+
+    /** Without the indexes, which regions may share. */
+    double loopNanos() {
+        double rows = IntStream.range(0, matches.length).mapToDouble(this::rows).sum();
+        return Math.max(0, nanos() - INDEX_NANOS * rows);
     }
 
     /** What walks are compared by: cores that wait for a straggler are as good as spent. */
@@ -206,7 +215,7 @@ final class Walk {
         double taken = tuples * matches[atom] * confinement.sought();
         nanos += doubt * (tuples * (confinement.seek() == null ? 0 : searchNanos(atom)) + ROW_NANOS * taken);
         if (steps.isEmpty()) {
-            nanos -= (INDEX_NANOS - FIRST_INDEX_NANOS) * rows(atom);
+            nanos -= SPARED_INDEX_NANOS * rows(atom);
             lump = odds.lump(atom);
         }
         seldomRead |= Math.max(taken, tuples) < SELDOM * rows(atom) ? 1L << atom : 0;
