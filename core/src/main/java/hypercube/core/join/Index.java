@@ -115,9 +115,9 @@ public final class Index {
     /** What a {@link Sieve} reads of a lane of keys. */
     synchronized char[] prints(int lane) {
         if (prints[lane] == null) {
-            char[] made = new char[rows.length];
+            char[] made = new char[rows.length + Sieve.STRIDE];
             long[] keys = lanes[lane];
-            Cores.stretches(made.length, made.length, (from, to) -> {
+            Cores.stretches(keys.length, keys.length, (from, to) -> {
                 for (int at = from; at < to; at++) {
                     made[at] = Sieve.print(keys[at]);
                 }

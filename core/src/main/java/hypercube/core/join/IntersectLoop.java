@@ -22,6 +22,11 @@ final class IntersectLoop implements Loop {
 
     private final int[] ends;
     private final Sieve sieve = new Sieve();
+    /** The outer tuples that may have a value. */
+    private final int[] hopeful;
+
+    private int hopes;
+    private int turn;
     private int parent;
     private int proposer;
     /** Written so that the reads that fill the cache are not optimised away. */
@@ -38,6 +43,7 @@ final class IntersectLoop implements Loop {
         this.found = new long[sides.length][];
         this.positions = new int[sides.length];
         this.ends = new int[sides.length];
+        this.hopeful = new int[outer.capacity];
     }
 
     @Override
@@ -48,20 +54,23 @@ final class IntersectLoop implements Loop {
             prints[side] = sides[side].trie().index.prints(sides[side].lane());
             touch(prints[side], given[side]);
         }
-        parent = 0;
-        count();
+        screen();
+        turn = 0;
+        if (hopes > 0) {
+            count();
+        }
     }
 
     @Override
     public boolean next() {
-        if (parent == outer.size) {
+        if (turn == hopes) {
             return false;
         }
         batch.clear();
         for (int side = 0; side < sides.length; side++) {
             found[side] = batch.blank(sides[side].trie().atom);
         }
-        while (propose() && ++parent < outer.size) {
+        while (propose() && ++turn < hopes) {
             count();
         }
         return true;
@@ -84,7 +93,29 @@ final class IntersectLoop implements Loop {
         touched = sum;
     }
 
+    /** Rules most tuples out by two of the sides. The sieve keeps the one that changes less often. */
+    private void screen() {
+        int kept = sides.length > 1 && changes(given[1]) < changes(given[0]) ? 1 : 0;
+        int count = 0;
+        for (int i = 0; i < outer.size; i++) {
+            hopeful[count] = i;
+            boolean may = sides.length == 1
+                    || sieve.mayMeet(prints[kept], given[kept][i], prints[1 - kept], given[1 - kept][i]);
+            count += may ? 1 : 0;
+        }
+        hopes = count;
+    }
+
+    private int changes(long[] ranges) {
+        int changes = 0;
+        for (int i = 1; i < outer.size; i++) {
+            changes += Sorted.less(0, ranges[i] ^ ranges[i - 1]);
+        }
+        return changes;
+    }
+
     private void count() {
+        parent = hopeful[turn];
         int fewest = 0;
         int runnerUp = 0;
         for (int side = 0; side < sides.length; side++) {

@@ -7,7 +7,12 @@ import java.util.Arrays;
  * reads only the keys' <i>prints</i>, their highest bits, of which a cache line holds four times as many.
  */
 final class Sieve {
+    /** An array of prints has this many to spare at its end. */
+    static final int STRIDE = 8;
+
     private static final int BITS = 15;
+    private static final int MASK = (1 << BITS) - 1;
+    private static final int MOST_SCREENED_KEYS = 96;
     private static final int MOST_KEYS = 1 << BITS - 2;
     /** How many tests cost as much as one search. */
     private static final int TESTS_PER_SEARCH = 48;
@@ -31,16 +36,30 @@ final class Sieve {
                 && tests <= TESTS_PER_SEARCH * (to - from)
                 && (isHeld || to - from <= TESTS_PER_SEARCH * (long) tests);
         if (inUse && !isHeld) {
-            if (++stamp == 0) {
-                Arrays.fill(stamps, stamp++);
-            }
-            for (int at = from; at < to; at++) {
-                stamps[prints[at]] = stamp;
-            }
-            held = prints;
-            heldRange = Index.range(from, to);
+            hold(prints, Index.range(from, to));
         }
         return inUse;
+    }
+
+    /**
+     * False only if two ranges have no key in common. Most ranges are short and most pairs have none, so this reads a
+     * whole stride at a time, past the end if need be, and takes the same turns for most pairs.
+     */
+    boolean mayMeet(char[] kept, long keptRange, char[] other, long otherRange) {
+        if (Math.max(Index.length(keptRange), Index.length(otherRange)) > MOST_SCREENED_KEYS) {
+            return true;
+        }
+        if (Index.length(keptRange) <= STRIDE || keptRange != heldRange || kept != held) {
+            hold(kept, keptRange);
+        }
+        int hits = 0;
+        int at = Index.from(otherRange);
+        do {
+            for (int i = 0; i < STRIDE; i++) {
+                hits |= ((stamps[other[at + i] & MASK] ^ stamp) & 0xFF) - 1;
+            }
+        } while ((at += STRIDE) < Index.to(otherRange));
+        return hits < 0;
     }
 
     void clear() {
@@ -53,9 +72,26 @@ final class Sieve {
             return from;
         }
         int at = from;
-        while (at < to && stamps[prints[at]] != stamp) {
+        while (at < to && stamps[prints[at] & MASK] != stamp) {
             at++;
         }
         return at;
+    }
+
+    private void hold(char[] prints, long range) {
+        if (++stamp == 0) {
+            Arrays.fill(stamps, stamp++);
+        }
+        byte current = stamp;
+        int at = Index.from(range);
+        do {
+            for (int i = 0; i < STRIDE; i++) {
+                stamps[prints[at + i] & MASK] = current;
+            }
+        } while ((at += STRIDE) < Index.to(range));
+        if (held != prints) {
+            held = prints;
+        }
+        heldRange = range;
     }
 }
