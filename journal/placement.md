@@ -45,6 +45,26 @@ cut up like lost ones, within the same 8%.
 
 [Simulating placement](placement-simulation.md) found the rest.
 
-Cutting a lost cell into sub-grids has had one race against fetching it whole, on a ten-second query, and **lost it**: 11.2 s calm and
-10.5 s with a kill, against 7.9 s and 9.3 s. It stays because it hid the loss, which is what a long query needs. That is a
-judgement, and the race on a long query is still to be run.
+## Cut up, or fetched whole?
+
+The first race between cutting a lost cell into sub-grids and fetching it whole was on a ten-second query, on eight local machines,
+and cutting **lost it**: 11.2 s calm and 10.5 s with a kill, against 7.9 s and 9.3 s.
+
+The race on a long query was run by accident. On 8 one-core VMs a power loss made a 72 s query take 124 s, and the report showed no
+cut at all. A cell that works from disk has many pieces, a lot for each would have fetched more than the slack allowed, and the cut
+was all or nothing. So one survivor fetched the cell whole, after its own, while six idled. We had believed that this case was
+covered, because the local runs were faster with a fault than without; they had timed the calm run first, and cold.
+
+Since `732162e`, neighbouring pieces stay together in as many lots as can be afforded, at most two for each survivor.
+
+| A lost cell is | Power loss early, halfway | Freeze early, halfway | Shuffled / estimate |
+|---|--:|--:|--:|
+| Fetched whole | 123.7 s, 127.7 s | 95.0 s, 102.2 s | 1.12 to 1.14 |
+| Cut into 14 lots | 105.4 s, 86.1 s | 97.1 s, 77.6 s | 1.38 to 1.40 |
+
+Calm runs took 60 to 79 s beside the first line, and 73 to 94 s beside the second, as the VMs drifted. The second line's early faults
+struck a cluster that had just been restarted. Cutting wins on a long query, and pays in rows; [all the runs](../docs/performance.md).
+
+Those cells needed their finer tiles anyway. A cell that fits in memory has them only for a loss, and there they may cost time:
+at 24 million transfers the same query took 17.1 s with them and 14.2 s without (`WORTH_SHARING_AFTER_LOSS_ROWS` out of reach). That
+is one run each, the second on warmer JVMs, but it points the same way as the first race. The threshold is probably too low.
