@@ -45,6 +45,13 @@ def test_rows_wait_until_their_estimate_is_announced(ann):
         assert run.result().first().rings == 3 * ACCOUNTS
 
 
+def test_announcing_a_query_does_not_count_as_running_it(gateway, add_user):
+    planner = gateway.connect(add_user("planner"))
+    planner.conf.set("spark.hypercube.share", "true")
+    planner.sql("CALL check(:sql, expect => true)", {"sql": TRIANGLES})
+    assert [line for line in gateway.audit() if line["user"] == "planner"] == []
+
+
 def test_work_outside_the_cube_shows_progress(ann):
     half_endless = "SELECT sum(hash(id)) FROM (FROM range(0, 2, 1, 2) UNION ALL FROM range(0, 1000000000000, 1, 2))"
     with ThreadPoolExecutor() as threads:

@@ -46,9 +46,19 @@ public final class Run {
         desk.queries().add(query);
     }
 
-    /** Whether this thread works for a query that has been admitted. */
+    /** Whether this thread works for a query that has been admitted, or needs no admission. */
     public static boolean admitted(SparkContext spark) {
         return String.valueOf(spark.getLocalProperty("spark.jobGroup.id")).startsWith(JOB_GROUP);
+    }
+
+    /** Lets this thread optimise a plan that it will not run, which would otherwise count as a query. */
+    public static void onlyPlanning(SparkContext spark, Runnable planning) {
+        spark.setJobGroup(JOB_GROUP + "planning", "", false);
+        try {
+            planning.run();
+        } finally {
+            spark.clearJobGroup();
+        }
     }
 
     public Query query() {
