@@ -34,6 +34,8 @@
     <hadoop.version>3.4.2</hadoop.version>
     <!-- The daily suite leaves out tests tagged "slow"; the profile "full" runs them too. -->
     <excludedGroups>slow</excludedGroups>
+    <!-- Its tests end before the optimising compiler would pay for itself. -->
+    <compilerTier>1</compilerTier>
   </properties>
 
   <dependencies>
@@ -68,7 +70,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.3</version>
           <configuration>
-            <argLine>@${maven.multiModuleProjectDirectory}/jvm.options -Xmx6g</argLine>
+            <argLine>@${maven.multiModuleProjectDirectory}/jvm.options -Xmx6g -XX:TieredStopAtLevel=${compilerTier}</argLine>
             <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
           </configuration>
         </plugin>
@@ -129,6 +131,7 @@
       <id>full</id>
       <properties>
         <excludedGroups>none</excludedGroups>
+        <compilerTier>4</compilerTier>
       </properties>
     </profile>
   </profiles>
