@@ -13,6 +13,11 @@ that must fire.
 look alike, by colour refinement. `Layout` then lists the points, and groups those whose `TileSet`s are really equal. So no
 automorphism has to be proved, and a symmetry that is only apparent costs nothing. The list is limited to 70,000 points.
 
+A point that repeats a bucket needs fewer tiles, and on a small grid those are many: of the 24 cells of a 4-ring with three buckets,
+six have one or two tiles where the others have up to four. That, and no skew, was why 03's busiest cell had 1.32 times the mean at
+250 workers. `Bundle` now puts light cells together, which frees workers for one more band: 1.15 times the mean, and 3% fewer rows in
+the busiest cell, for 6% more in all. The figures below are from before.
+
 **Bands come from the closure of the bounds.** `Bounds` chains conditions: from t3 <= t2 and t2 <= t1 + 7, that t3 <= t1 + 7. An
 atom that confines one measure from both sides goes only to the bands that its interval reaches. A band dimension thus divides
 *every* such atom, where a key dimension copies each atom that lacks the key. That is why long rings gain most. `BandChoice` takes
@@ -80,3 +85,9 @@ Key filters are charged once for every worker, and pay in each query that uses t
 | 12 at 250 | 35 | 2 | 50 | 178 | 95 |
 
 At 2,000 workers the planner leaves 12 unpruned: eight times its 33 MB of filters would be about all that there is to save.
+
+## Not built
+
+Before the shuffle, equal rows travel once with a count, and only those of a plain scan that is not shared. Sums are added up inside
+the join and not before it. The reference queries seem to offer little: the four that sum an amount join on both ends of a transfer,
+or test its time, so few rows would merge.

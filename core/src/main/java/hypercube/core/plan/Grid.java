@@ -111,6 +111,8 @@ public final class Grid {
         int[] counts = IntStream.of(partyOf)
                 .map(party -> lanes.get(party).refinement())
                 .toArray();
+        int[] tied = IntStream.range(0, shares.length - untied.length).toArray();
+        int[] cellOf = tied.length == 0 ? new int[1] : layout.folding(shares[0]).cellOf();
         var point = new Odometer(shares);
         do {
             int[] first = new int[partyOf.length];
@@ -123,7 +125,8 @@ public final class Grid {
                 }
                 first[atom] = numbers[index];
             }
-            group(found, point, new Region(first, counts));
+            found.computeIfAbsent(List.of(point.index(untied), cellOf[point.index(tied)]), key -> new ArrayList<>())
+                    .add(new Region(first, counts));
         } while (point.advance());
         return found.values().stream().map(Cell::new).toList();
     }

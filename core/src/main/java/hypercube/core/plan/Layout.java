@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** A grid before its shares are chosen: its dimensions, and which atoms travel together. A fold's dimension is first. */
@@ -25,8 +26,11 @@ final class Layout {
         }
     }
 
-    /** At one share of the folded dimension: the cells, and by party the most and the mean tiles that one reads. */
-    record Folding(int cells, int[] mostTiles, double[] meanTiles) {}
+    /**
+     * At one share of the folded dimension: the cells, each point's cell, and by party the most and the mean tiles that
+     * one reads.
+     */
+    record Folding(int cells, int[] cellOf, int[] mostTiles, double[] meanTiles) {}
 
     private final Query query;
     private final List<Dimension> dimensions;
@@ -143,7 +147,8 @@ final class Layout {
                         .toArray();
             }
         }
-        Map<TileSet, TileSet> cells = new HashMap<>();
+        Map<TileSet, Bundle> alike = new LinkedHashMap<>();
+        int count = 0;
         var points = new Odometer(IntStream.range(0, width(0)).map(i -> share).toArray());
         int[] coreAtoms = Query.members(core);
         do {
@@ -151,16 +156,22 @@ final class Layout {
             Arrays.setAll(tiles, atom -> partyOf[atom] * MAX_FOLD_POINTS + points.index(coordinates[atom]));
             int[] coreTiles = new int[coreAtoms.length];
             Arrays.setAll(coreTiles, i -> tiles[coreAtoms[i]]);
-            cells.merge(TileSet.of(coreTiles), TileSet.of(tiles), TileSet::union);
+            alike.computeIfAbsent(TileSet.of(coreTiles), key -> new Bundle()).add(count++, TileSet.of(tiles));
         } while (points.advance());
 
-        var folding = new Folding(cells.size(), new int[parties.size()], new double[parties.size()]);
-        for (TileSet cell : cells.values()) {
-            int[] counts = new int[parties.size()];
-            for (int tile : cell.tiles()) {
-                int party = tile / MAX_FOLD_POINTS;
-                folding.mostTiles[party] = Math.max(folding.mostTiles[party], ++counts[party]);
-                folding.meanTiles[party] += 1.0 / cells.size();
+        IntUnaryOperator owner = tile -> tile / MAX_FOLD_POINTS;
+        int[] mostTiles = new int[parties.size()];
+        for (Bundle bundle : alike.values()) {
+            int[] counts = bundle.tileCounts(parties.size(), owner);
+            Arrays.setAll(mostTiles, party -> Math.max(mostTiles[party], counts[party]));
+        }
+        List<Bundle> cells = Bundle.pack(alike.values(), mostTiles, owner);
+        var folding = new Folding(cells.size(), new int[count], mostTiles, new double[parties.size()]);
+        for (int cell = 0; cell < cells.size(); cell++) {
+            int[] counts = cells.get(cell).tileCounts(parties.size(), owner);
+            Arrays.setAll(folding.meanTiles, party -> folding.meanTiles[party] + (double) counts[party] / cells.size());
+            for (int point : cells.get(cell).points()) {
+                folding.cellOf[point] = cell;
             }
         }
         return folding;
