@@ -43,3 +43,8 @@ others that are running. So the same query gets a smaller grid in the night.
 
 The notes for EXPLAIN costed the whole grid once for every slot of every tally. A 64-table ring took 50 s to plan, and now takes
 0.2 to 0.5 s. The search itself was never the slow part.
+
+A chain of 64 tables with keys and bands still took too long, since every table's sample was sorted, and cut into up to 2,048 bands
+that were far narrower than its rows reach. Now a band over many tables looks at a part of each sample, and stops cutting once more
+bands gain little. With 200,000 rows a table at 2,000 workers, planning went from 1.9 to 2.4 s down to 0.53 s, and 1.03 s the first
+time in a new JVM (three runs each, on four cores of a busy machine).

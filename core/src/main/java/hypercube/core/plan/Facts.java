@@ -14,13 +14,16 @@ import java.util.stream.IntStream;
 
 /** What the survey's profiles say about sets of atoms that travel together. */
 final class Facts {
+    /** A band over many atoms is judged by a part of each one's sample. */
+    private static final int MOST_REACHES = 1 << 20;
+
     private final Query query;
     private final List<Profile> profiles;
     private final Map<Long, List<Part>> unions = new HashMap<>();
     private final Map<List<Object>, Reaches> reaches = new HashMap<>();
 
-    /** The rows of an atom that no larger atom of the set has, and the entries of its sample that stand for them. */
-    private record Part(int atom, double rows, int[] entries) {}
+    /** The rows of an atom that no larger atom of the set has, which are the entries of its sample that serve none of those. */
+    private record Part(int atom, double rows, long larger) {}
 
     Facts(Query query, List<Profile> profiles) {
         this.query = query;
@@ -93,19 +96,21 @@ final class Facts {
 
     private Reaches reaches(long atoms, Band band, Part part) {
         Sample sample = profile(part.atom).sample();
-        double[] lows = new double[part.entries.length];
-        double[] highs = new double[part.entries.length];
+        int stride = 1 + sample.size() * Long.bitCount(band.atoms()) / MOST_REACHES;
+        int[] entries = entries(sample, part.larger, stride);
+        double[] lows = new double[entries.length];
+        double[] highs = new double[lows.length];
         Arrays.fill(lows, Double.POSITIVE_INFINITY);
         Arrays.fill(highs, Double.NEGATIVE_INFINITY);
         for (int atom : Query.members(lows.length == 0 ? 0 : atoms)) {
             Band.Reach reach = band.reaches().get(atom);
-            long[] lowWords = sample.column(reach.lowColumn());
-            long[] highWords = sample.column(reach.highColumn());
+            int lowPlace = sample.place(reach.lowColumn());
+            int highPlace = sample.place(reach.highColumn());
             for (int i = 0; i < lows.length; i++) {
-                int entry = part.entries[i];
+                int entry = entries[i];
                 if (atom == part.atom || Query.has(sample.mask(entry), atom)) {
-                    lows[i] = Math.min(lows[i], reach.low(lowWords[entry]));
-                    highs[i] = Math.max(highs[i], Math.max(lows[i], reach.high(highWords[entry])));
+                    lows[i] = Math.min(lows[i], reach.low(sample.word(entry, lowPlace)));
+                    highs[i] = Math.max(highs[i], Math.max(lows[i], reach.high(sample.word(entry, highPlace))));
                 }
             }
         }
@@ -124,16 +129,24 @@ final class Facts {
                 .sorted(Comparator.comparingDouble(atom -> -profile(atom).rows()))
                 .toList()) {
             Sample sample = profile(atom).sample();
-            long taken = larger;
-            int[] entries = IntStream.range(0, sample.size())
-                    .filter(entry -> (sample.mask(entry) & taken) == 0)
-                    .toArray();
-            double own = larger == 0 ? 1 : (double) entries.length / Math.max(1, sample.size());
+            double own = larger == 0 ? 1 : (double) entries(sample, larger, 1).length / Math.max(1, sample.size());
             if (own > 0) {
-                parts.add(new Part(atom, own * profile(atom).rows(), entries));
+                parts.add(new Part(atom, own * profile(atom).rows(), larger));
             }
             larger |= 1L << atom;
         }
         return parts;
+    }
+
+    /** Of every so many entries, those that serve none of the atoms. */
+    private static int[] entries(Sample sample, long atoms, int stride) {
+        int size = sample.size();
+        int[] entries = new int[size / stride + 1];
+        int count = 0;
+        for (int entry = 0; entry < size; entry += stride) {
+            entries[count] = entry;
+            count += (sample.mask(entry) & atoms) == 0 ? 1 : 0;
+        }
+        return Arrays.copyOf(entries, count);
     }
 }

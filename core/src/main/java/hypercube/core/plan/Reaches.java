@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 
 /** A sample of the intervals that rows reach along a band dimension. It tells where to cut, and what a band then holds. */
 final class Reaches {
+    private static final int SATURATED = 32;
+
     private final double[] lows;
     private final double[] highs;
     private final Map<Integer, Double> fractions = new HashMap<>();
@@ -77,8 +79,18 @@ final class Reaches {
         return cutsWithin(enough, bands).stream().mapToDouble(cut -> cut).toArray();
     }
 
+    /** Once bands are far narrower than rows reach, each doubling gains half of what the last did. */
     private double measured(int bands) {
-        return fractions.computeIfAbsent(bands, count -> Math.max(1.0 / count, fraction(cuts(count))));
+        if (!fractions.containsKey(bands)) {
+            boolean saturated = bands >= 4 && measured(bands / 2) * bands > SATURATED;
+            fractions.put(
+                    bands,
+                    saturated
+                            ? measured(bands / 2)
+                                    - Math.min(1.0 / bands, (measured(bands / 4) - measured(bands / 2)) / 2)
+                            : Math.max(1.0 / bands, fraction(cuts(bands))));
+        }
+        return fractions.get(bands);
     }
 
     /** Makes each band as wide as the limit allows; null if that takes too many. */

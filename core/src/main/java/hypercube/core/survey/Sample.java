@@ -27,11 +27,19 @@ public record Sample(List<Integer> columns, long[] words, long rows) implements 
     }
 
     public long[] column(int column) {
-        int width = 1 + columns.size();
-        int at = 1 + columns.indexOf(column);
+        int place = place(column);
         long[] values = new long[size()];
-        Arrays.setAll(values, entry -> words[entry * width + at]);
+        Arrays.setAll(values, entry -> word(entry, place));
         return values;
+    }
+
+    /** Where a column is within an entry. */
+    public int place(int column) {
+        return 1 + columns.indexOf(column);
+    }
+
+    public long word(int entry, int place) {
+        return words[entry * (1 + columns.size()) + place];
     }
 
     /** Takes an atom out of the entries that a key filter would drop. */
