@@ -1,6 +1,7 @@
 package hypercube.core;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.host.BruteForce;
 import hypercube.core.host.Executor;
@@ -94,6 +95,7 @@ final class Trial {
     Set<Feature> check(Path scratch) throws InterruptedException {
         Splits splits = splits();
         Survey survey = survey(splits);
+        assertTrue(survey.passes() <= 2 * problem.query().size(), "at most two passes for each atom");
         if (survey.isEmpty()) {
             assertEquals(Map.of(), expected, "the survey found nothing to join");
             return Set.of();

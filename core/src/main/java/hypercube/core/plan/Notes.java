@@ -6,6 +6,7 @@ import hypercube.core.route.Buckets;
 import hypercube.core.survey.Tally;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -29,14 +30,23 @@ final class Notes {
         this.ordering = ordering;
     }
 
-    List<String> all(JoinOrder order) {
+    List<String> all(JoinOrder order, OptionalInt workers) {
         savings();
         IntStream.range(0, shares.shares().length).forEach(this::heavyValues);
         notes.add(order.steps().stream()
                 .filter(step -> !(step instanceof JoinOrder.Narrow))
                 .map(this::describe)
                 .collect(Collectors.joining(", ", "Each cell ", ".")));
-        advice();
+        if (shares.rows() >= COSTLY_ROWS) {
+            adviseBands();
+        }
+        // A grid that leaves workers idle ships few rows, and is no faster for it.
+        double charged = workers.isPresent() ? shares.load() * workers.getAsInt() : shares.rows();
+        if (charged >= COSTLY_ROWS && charged > 10 * ordering.pairwiseRows()) {
+            notes.add(
+                    "Advice: one round suits this join badly. Pair by pair it may ship only %,.0f rows, over all workers; try --pairwise."
+                            .formatted(ordering.pairwiseRows()));
+        }
         return notes;
     }
 
@@ -174,10 +184,7 @@ final class Notes {
         return query.atom(atom(side)).name();
     }
 
-    private void advice() {
-        if (shares.rows() < COSTLY_ROWS) {
-            return;
-        }
+    private void adviseBands() {
         double once = shares.parties()
                 .mapToDouble(party -> facts.rows(shares.atoms(party)))
                 .sum();
@@ -187,11 +194,6 @@ final class Notes {
                     ("Advice: keeping all the tables within a narrow window of one time or amount, as in t3.ts <= t1.ts"
                                     + " + INTERVAL 1 DAY after t1.ts < t2.ts < t3.ts, could ship up to %.0f times fewer rows.")
                             .formatted(shares.rows() / (2 * once)));
-        }
-        if (shares.rows() > 10 * ordering.pairwiseRows()) {
-            notes.add(
-                    "Advice: one round suits this join badly. Pair by pair it may ship only %,.0f rows; try --pairwise."
-                            .formatted(ordering.pairwiseRows()));
         }
     }
 }

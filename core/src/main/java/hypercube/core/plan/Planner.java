@@ -87,7 +87,7 @@ public final class Planner {
                 ordering.tuples(),
                 (long) cellBytes(shares),
                 !fits(shares),
-                new Notes(best, ordering).all(order));
+                new Notes(best, ordering).all(order, capacity.workers()));
     }
 
     private IntStream gridSizes() {
