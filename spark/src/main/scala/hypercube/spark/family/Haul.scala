@@ -4,15 +4,14 @@ import java.lang.ref.SoftReference
 
 import scala.util.Try
 
-import hypercube.core.plan.Plan
 import hypercube.spark.columns.Generated
 import hypercube.spark.recognise.{Outline, Totals}
-import hypercube.spark.round.{Audience, Progress, Round, Tuning}
+import hypercube.spark.round.{Audience, Draft, Progress, Round, Tuning}
 import org.apache.spark.TaskContext
+import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{And, BindReferences, Expression, Literal, UnsafeRow}
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.hypercube.Scheduler
 
 /**
  * The tuples of an envelope. They are kept on the driver, where no lost worker can touch them, and for only as long
@@ -49,48 +48,59 @@ private object Haul {
   /** So few tuples are sifted in less time than a round takes to start. */
   private val AlwaysFewTuples = 200000
 
+  /** A haul that turns out too large has cost a round for nothing, so one that is underway may pass its forecast. */
+  private val Grace = 8
+
   /** Each member in flight may copy the whole haul, and a gateway runs about 32 at once. */
-  private def roomBytes(members: Int): Long =
-    math.min(Runtime.getRuntime.maxMemory / 2 / members.max(8).min(32), 768L << 20)
+  private def roomBytes(members: Int): Double =
+    math.min(Runtime.getRuntime.maxMemory / 2 / members.max(8).min(32), 768L << 20).toDouble
 
   /** The members would do better to run one by one. */
   final class NotWorthIt(why: String) extends RuntimeException(why)
 
   def of(session: SparkSession, envelope: Envelope, tuning: Tuning, audience: Audience): Haul = {
-    val round = new Round(session, envelope.block, tuning, envelope.members.size)
-    val fields = envelope.columns.size
-    val (room, tupleBytes) = (roomBytes(envelope.members.size), 8.0 * (2 + fields))
-    var mostTuples = 0.0
-    def vet(plan: Plan, workNanos: Double): Unit = {
-      val saved = saving(session, envelope.members, tuning, workNanos) / new Scheduler(session.sparkContext).slots
-      mostTuples = math.max(AlwaysFewTuples, saved / (GatherNanos + SiftNanos * envelope.members.size))
-      if (plan.tuples > math.min(mostTuples, room / tupleBytes) && !tuning.means.eager) {
-        throw new NotWorthIt(f"about ${plan.tuples}%,.0f tuples are too many to sift")
-      }
-    }
+    val members = envelope.members.size
+    val round = new Round(session, envelope.block, tuning, members)
     round.progress.remark(
-      f"This round serves ${envelope.members.size}%,d of the night's queries, which differ only in their constants. Each is charged for all of it.")
-    val joined =
-      try round.run(totals = None, audience, vet)
-      finally if (round.progress.phase != "joining") audience.forget(round.progress)
+      f"This round serves $members%,d of the night's queries, which differ only in their constants. Each is charged for all of it.")
+    val (mostBytes, joined) =
+      try (allowance(session, envelope, tuning, round.draft), round.run(totals = None, audience))
+      catch {
+        case failure: Throwable =>
+          round.callOff()
+          audience.forget(round.progress)
+          throw failure
+      }
+    val tuples = gather(joined, envelope.columns.size, mostBytes)
+    audience.moved(tuples.map(_.count.toLong).sum)
+    new Haul(envelope, round.progress, tuples)
+  }
 
-    // The work is done by now, and thrown away if the haul is too large, so a forecast that was low gets some grace.
-    val mostBytes = math.min(room.toDouble, 8 * mostTuples * tupleBytes).toLong
-    val eachBytes = math.min(mostBytes, math.max(8L << 20, 8 * mostBytes / joined.getNumPartitions))
+  /** The bytes that the haul may take, if the draft shows that it is worth having. */
+  private def allowance(session: SparkSession, envelope: Envelope, tuning: Tuning, draft: Draft): Long = {
+    val members = envelope.members.size
+    val savedNanos = saving(session, envelope.members, tuning, draft.workNanos)
+    val slots = draft.capacity.machines * draft.capacity.cores
+    val tupleBytes = 8.0 * (2 + envelope.columns.size)
+    val worthBytes = tupleBytes * math.max(AlwaysFewTuples, savedNanos / slots / (GatherNanos + SiftNanos * members))
+    val tuples = draft.plan.fold(0.0)(_.tuples)
+    if (tuples * tupleBytes > math.min(worthBytes, roomBytes(members)) && !tuning.means.eager) {
+      throw new NotWorthIt(f"about $tuples%,.0f tuples are too many to sift")
+    }
+    math.min(roomBytes(members), Grace * worthBytes).toLong
+  }
+
+  private def gather(joined: RDD[InternalRow], fields: Int, mostBytes: Long): Seq[Packed] = {
+    val eachBytes = math.min(mostBytes, math.max(8L << 20, Grace * mostBytes / joined.getNumPartitions))
     val tuples = new Array[Seq[Packed]](joined.getNumPartitions)
     var bytes = 0L
-    session.sparkContext.runJob(
-      joined,
-      pack(fields, eachBytes),
-      tuples.indices,
-      (seat: Int, packed: Option[Seq[Packed]]) => {
-        bytes += packed.fold(mostBytes + 1)(_.map(_.bytes.length.toLong).sum)
-        if (bytes > mostBytes) throw new NotWorthIt(f"the tuples take more than $mostBytes%,d bytes")
-        tuples(seat) = packed.get
-      }
-    )
-    audience.moved(tuples.iterator.flatten.map(_.count.toLong).sum)
-    new Haul(envelope, round.progress, tuples.toSeq.flatten)
+    def accept(seat: Int, packed: Option[Seq[Packed]]): Unit = {
+      bytes += packed.fold(mostBytes + 1)(_.map(_.bytes.length.toLong).sum)
+      if (bytes > mostBytes) throw new NotWorthIt(f"the tuples take more than $mostBytes%,d bytes")
+      tuples(seat) = packed.get
+    }
+    joined.context.runJob(joined, pack(fields, eachBytes), tuples.indices, accept)
+    tuples.toSeq.flatten
   }
 
   /** Members are surveyed one by one, until they show that all of them together would cost more than the envelope. */
@@ -99,7 +109,9 @@ private object Haul {
       .take(SampledMembers)
       .map { member =>
         val block = member.block(member.conditions, Nil, member.output.flatMap(_.references).distinct)
-        new Round(session, block, tuning).workNanos()
+        val round = new Round(session, block, tuning)
+        try round.draft.workNanos
+        finally round.callOff()
       }
       .scanLeft(0.0)(_ + _)
       .zipWithIndex
