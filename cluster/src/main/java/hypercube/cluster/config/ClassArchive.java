@@ -24,12 +24,15 @@ public record ClassArchive(Site site) {
         return "-XX:SharedArchiveFile=" + file();
     }
 
+    /** The machines of a local cluster share the build's. An installed build is not the node's to write. */
     private Path file() {
-        return site.build().folder().resolve("spark-classes.jsa");
+        Path build = site.build().folder();
+        return (Files.isWritable(build) ? build : site.folders().scratch()).resolve("spark-classes.jsa");
     }
 
     /** Makes it, at low priority, unless the build has one that suits this JVM or somebody else is making it. */
     public void ensure() throws IOException, InterruptedException {
+        Files.createDirectories(file().getParent());
         try (var turn = FileChannel.open(beside(".lock"), CREATE, WRITE)) {
             if (turn.tryLock() == null || java("-Xshare:on", option(), "-version")) {
                 return;
