@@ -134,7 +134,8 @@ public final class Query {
         }
         return (running.hasRounds() ? Optional.<Steps.Step>empty() : steps.latest())
                 .map(step -> new Status(now, "step " + step.number(), step.fraction(), soFar))
-                .orElseGet(() -> new Status(now, running.phase(), running.progress(), soFar));
+                .orElseGet(() ->
+                        new Status(now, request.mayJoin() ? running.phase() : "preparing", running.progress(), soFar));
     }
 
     public Report report() {

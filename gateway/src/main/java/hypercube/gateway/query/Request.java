@@ -10,4 +10,8 @@ import hypercube.gateway.access.User;
  * @param action such as "run", "explain" or "load"
  * @param announce whether rows wait until the client has taken their estimate
  */
-public record Request(String id, User user, String group, String action, String text, boolean announce) {}
+public record Request(String id, User user, String group, String action, String text, boolean announce) {
+    boolean mayJoin() {
+        return !action.equals("load") && !action.equals("generate");
+    }
+}
