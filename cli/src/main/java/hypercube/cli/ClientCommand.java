@@ -40,7 +40,9 @@ abstract class ClientCommand extends Command {
 
     private Gateways gateways(Progress progress) {
         if (connect != null) {
-            var token = Optional.ofNullable(System.getenv("HYPERCUBE_TOKEN"));
+            var token = Optional.ofNullable(System.getenv("HYPERCUBE_TOKEN"))
+                    .map(String::strip)
+                    .filter(text -> !text.isEmpty());
             var urls = GatewayUrl.parseAll(connect).stream()
                     .map(url -> token.map(url::withToken).orElse(url))
                     .toList();

@@ -2,6 +2,7 @@ package hypercube.gateway;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,6 +30,10 @@ public record Failure(ErrorCode code, String message) {
                 .toList();
         return CodedException.in(thrown)
                 .map(coded -> new Failure(coded.code(), coded.reason()))
+                .or(() -> causes.stream()
+                        .filter(CertificateException.class::isInstance)
+                        .findFirst()
+                        .map(Failure::untrusted))
                 .or(() -> causes.stream()
                         .flatMap(cause -> recognise(cause).stream())
                         .findFirst())
@@ -80,6 +85,13 @@ public record Failure(ErrorCode code, String message) {
             return found(ErrorCode.GATEWAY_UNAVAILABLE, "The connection to the gateway broke: " + firstLine(cause));
         }
         return Optional.empty();
+    }
+
+    private static Failure untrusted(Throwable certificate) {
+        return new Failure(
+                ErrorCode.BAD_CREDENTIALS,
+                "The gateway's certificate is not trusted: %s. Give the cluster's own after the last gateway, as /;ca=FILE."
+                        .formatted(firstLine(certificate)));
     }
 
     /** SQL's class 22: a division by zero, a cast that fails, and their kin. */

@@ -69,7 +69,7 @@ final class Dialler implements Supplier<Gateway> {
             if (Instant.now().isAfter(limit)) {
                 throw new CodedException(
                         ErrorCode.GATEWAY_UNAVAILABLE,
-                        "No gateway answers at %s. Check the address and `hypercube cluster status`, and try again."
+                        "No gateway answers at %s. Check the address and `hypercube cluster status`, and try again. A secure gateway answers only with HYPERCUBE_TOKEN set."
                                 .formatted(
                                         urls.stream().map(GatewayUrl::address).collect(joining(", "))));
             }
