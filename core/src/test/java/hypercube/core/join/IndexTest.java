@@ -1,0 +1,78 @@
+package hypercube.core.join;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.tile.Column;
+import hypercube.core.tile.Hash;
+import hypercube.core.tile.Rows;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the random trials are too small for: many segments and threads, long runs, and a partition that is mostly a hub. */
+class IndexTest {
+    private static final int ROWS = 450_000;
+    private static final int ATOM = 1;
+    private static final Shape SHAPE = new Shape(
+            List.of(Shape.Lane.key(0), Shape.Lane.key(1), new Shape.Lane(2, Shape.Kind.INTEGER)),
+            2,
+            true,
+            3,
+            List.of(),
+            null);
+
+    @Test
+    void findsEachKeysRowsInOrder() {
+        for (int keys : new int[] {3, 20_000, 2_000_000}) {
+            Rows rows = draw(keys);
+            var index = new Index(rows, ATOM, SHAPE);
+            int[] served = IntStream.range(0, ROWS)
+                    .filter(row -> rows.masks()[row] >> ATOM != 0)
+                    .toArray();
+            assertArrayEquals(served, IntStream.of(index.rows).sorted().toArray());
+
+            int[] counts = new int[keys + 100];
+            IntStream.of(served).forEach(row -> counts[(int) rows.words(0)[row]]++);
+            long[] ranges = new long[counts.length];
+            long[] wanted =
+                    IntStream.range(0, counts.length).mapToLong(Hash::index).toArray();
+            index.firstKeys.lookUp(wanted, wanted.length, ranges, new int[wanted.length]);
+            for (int key = 0; key < counts.length; key++) {
+                assertEquals(counts[key], Index.length(ranges[key]));
+                checkRun(rows, index, key, Index.from(ranges[key]), Index.to(ranges[key]));
+            }
+        }
+    }
+
+    private static void checkRun(Rows rows, Index index, long key, int from, int to) {
+        for (int start = from, end = from; start < to; start = end) {
+            while (end < to && index.lanes[1][end] == index.lanes[1][start]) {
+                end++;
+            }
+            assertTrue(end == to || index.lanes[1][start] < index.lanes[1][end]);
+            for (int at = start; at < end; at++) {
+                int row = index.rows[at];
+                assertEquals(key, rows.words(0)[row]);
+                assertEquals(Hash.index(rows.words(1)[row]), index.lanes[1][at]);
+                assertEquals(rows.words(2)[row], Index.value(index.lanes[2][at]));
+                assertTrue(
+                        at == start || end - start <= Index.SHORT_RUN || index.lanes[2][at - 1] <= index.lanes[2][at]);
+            }
+        }
+    }
+
+    private static Rows draw(int keys) {
+        var random = new SplittableRandom(keys);
+        long[] first =
+                random.longs(ROWS, -keys / 3, keys).map(key -> Math.max(0, key)).toArray();
+        Column[] columns = {
+            new Column(first, null, null),
+            new Column(random.longs(ROWS, -5, 25).toArray(), null, null),
+            new Column(random.longs(ROWS, -1000, 1000).toArray(), null, null)
+        };
+        return new Rows(ROWS, columns, random.longs(ROWS, 1, 4).toArray(), null);
+    }
+}
