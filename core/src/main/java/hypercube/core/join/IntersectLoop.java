@@ -104,6 +104,19 @@ final class IntersectLoop implements Loop {
             count += may ? 1 : 0;
         }
         hopes = count;
+        int changing = sides.length == 1 ? 0 : 1 - kept;
+        touchHopeful(keys[changing], given[changing]);
+    }
+
+    private void touchHopeful(long[] words, long[] ranges) {
+        long sum = 0;
+        for (int hope = 0; hope < hopes; hope++) {
+            int from = Index.from(ranges[hopeful[hope]]);
+            int last = Index.to(ranges[hopeful[hope]]) - 1;
+            int third = (last - from) / 3;
+            sum += words[from] + words[from + third] + words[last - third] + words[last];
+        }
+        touched = sum;
     }
 
     private int changes(long[] ranges) {

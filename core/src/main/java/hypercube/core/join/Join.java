@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  */
 public final class Join {
     private static final int MAX_BATCH_ROWS = 1024;
+    private static final int MAX_BATCH_RANGES = 8 * MAX_BATCH_ROWS;
     private static final int BATCHES_BETWEEN_PULSES = 64;
 
     /** What the join needs from the engine that it runs in. */
@@ -53,7 +54,12 @@ public final class Join {
         this.tries = IntStream.range(0, query.size())
                 .mapToObj(atom -> new Trie(atom, shapes.byAtom().get(atom)))
                 .toArray(Trie[]::new);
-        this.nest = new Nest(query, order, tries, host, Math.min(batchRows, MAX_BATCH_ROWS));
+        this.nest = new Nest(
+                query,
+                order,
+                tries,
+                host,
+                Math.min(batchRows, Math.min(MAX_BATCH_ROWS, MAX_BATCH_RANGES / query.size())));
         this.output = new Tuples(query, tries, nest.innermost().batch());
         this.counts = new long[output.batch.capacity];
     }

@@ -8,7 +8,7 @@ final class PartitionSorter {
     /** So sparse a table seldom makes a search take a second step. */
     private static final int SLOTS_PER_ROW = 4;
 
-    private static final int MOST_SPARSE_SLOTS = 1 << 24;
+    private static final int MOST_SPARSE_SLOTS = 1 << 18;
     private static final int WORTH_PRESORTING_ROWS = 4;
     private static final int PRESORT_BITS = 9;
 
@@ -63,9 +63,10 @@ final class PartitionSorter {
     private void makeRoom(int size) {
         if (order.length < size) {
             int room = size + size / 8;
-            slots = new int[slotCount(room)];
-            groupOf = new int[room];
-            ends = new int[room + 2];
+            int grouped = shape.sortedKeys() == 0 ? 0 : room;
+            slots = new int[slotCount(grouped)];
+            groupOf = new int[grouped];
+            ends = new int[grouped + 2];
             order = new int[room];
             words = new long[room + 1];
         }

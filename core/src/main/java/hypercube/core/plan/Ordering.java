@@ -48,10 +48,16 @@ final class Ordering {
             return new JoinOrder(steps, Division.WITHOUT_KEY, walk.seldomRead());
         }
         List<Integer> binds = first.binds().stream()
-                .sorted(Comparator.comparingInt(variable -> -worthOfKeying(steps, variable)))
+                .sorted(Comparator.comparingInt((Integer variable) -> distance(steps, variable))
+                        .thenComparingInt(
+                                variable -> heavy(steps, variable, byVariable).cardinality()))
                 .toList();
         steps.set(0, new JoinOrder.Scan(first.atom(), binds, null));
-        return new JoinOrder(steps, division(steps, byVariable), walk.seldomRead());
+        int key = binds.get(0);
+        boolean grouped = distance(steps, key) == 0
+                || odds.rows(first.atom()) >= WORTH_GROUPING_ROWS * odds.distinct(first.atom(), key);
+        var division = new Division(grouped, heavy(steps, key, byVariable), odds.slots(first.atom(), key));
+        return new JoinOrder(steps, division, walk.seldomRead());
     }
 
     /** What the loops of all regions take together, if no band repeats a row. */
@@ -72,34 +78,29 @@ final class Ordering {
         return IntStream.range(0, odds.query.size()).mapToDouble(odds::rows).sum() + unshared.intermediates();
     }
 
-    /** A key brings much work if the first atom has many rows of it, or any atom does whose rows are all taken. */
-    private Division division(List<JoinOrder.Step> steps, double[] shares) {
-        var first = (JoinOrder.Scan) steps.get(0);
-        int variable = first.binds().get(0);
+    /** A key brings much work if an atom whose rows are all taken has many rows of it. */
+    private BitSet heavy(List<JoinOrder.Step> steps, int variable, double[] shares) {
         var heavy = new BitSet();
-        boolean intersects = false;
         for (JoinOrder.Step step : steps) {
-            intersects |= step instanceof JoinOrder.Intersect;
             if (step instanceof JoinOrder.Scan scan && Query.has(odds.holders[variable], scan.atom())) {
                 odds.slotsAbove(scan.atom(), variable, HEAVY_FRACTION / shares[variable])
                         .forEach(heavy::set);
             }
         }
-        double repeats = odds.rows(first.atom()) / odds.distinct(first.atom(), variable);
-        return new Division(intersects || repeats >= WORTH_GROUPING_ROWS, heavy, odds.slots(first.atom(), variable));
+        return heavy;
     }
 
-    /** Best is a key whose matches an intersection can keep; next, the one that is looked up first. */
-    private static int worthOfKeying(List<JoinOrder.Step> steps, int variable) {
+    /** The step that first looks a variable up; or 0, the best, if an intersection can keep what a lookup finds. */
+    private static int distance(List<JoinOrder.Step> steps, int variable) {
         long intersected = steps.stream()
                 .mapToLong(step -> step instanceof JoinOrder.Intersect intersect ? intersect.atoms() : 0)
                 .filter(atoms -> Long.bitCount(atoms) > 1)
                 .reduce(0, (left, right) -> left | right);
         return IntStream.range(0, steps.size())
                 .map(at -> steps.get(at) instanceof JoinOrder.Narrow narrow && narrow.variable() == variable
-                        ? (Query.has(intersected, narrow.atom()) ? 2 : 1) * steps.size() - at
-                        : 0)
-                .max()
+                        ? (Query.has(intersected, narrow.atom()) ? 0 : at)
+                        : steps.size())
+                .min()
                 .orElseThrow();
     }
 

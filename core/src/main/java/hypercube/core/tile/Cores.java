@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 public final class Cores {
     private static final int WORTH_SPREADING_ROWS = 200_000;
     private static final boolean SEVERAL = Runtime.getRuntime().availableProcessors() > 1;
-    private static final int STRETCHES = 4 * Runtime.getRuntime().availableProcessors();
+    private static final int MAX_STRETCHES = 4 * Runtime.getRuntime().availableProcessors();
 
     /** Work on consecutive pieces, which can share their scratch space. */
     public interface Stretch {
@@ -17,7 +17,7 @@ public final class Cores {
     private Cores() {}
 
     public static void stretches(int pieces, long rows, Stretch work) {
-        int count = SEVERAL && rows >= WORTH_SPREADING_ROWS ? Math.min(pieces, STRETCHES) : 1;
+        int count = SEVERAL ? (int) Math.min(Math.min(pieces, MAX_STRETCHES), 1 + rows / WORTH_SPREADING_ROWS) : 1;
         each(count, rows, at -> work.run((int) ((long) at * pieces / count), (int) ((at + 1L) * pieces / count)));
     }
 
