@@ -5,7 +5,7 @@
 In a profile of a night on one machine, about 70% of all samples were in the cells' joins. Tiles are sparse, so the cost is cache
 misses and mispredicted branches, not comparisons.
 
-## The shape
+## The first shape
 
 Two kinds of loop, nested. `IntersectLoop` binds a variable by count, propose, intersect, which makes the join worst-case optimal.
 `ScanLoop` takes an atom's rows, seeks by a band if it has one, and looks its other keys up in batches. A pure variable-at-a-time
@@ -42,7 +42,6 @@ A cell that was refused memory was to unpack its tiles for each slice separately
 once that happened to cells of 192 slices, and a night that should take a minute had done 29 queries in ten, with over a thousand
 collections. Now a join is admitted only when its cells fit beside the others', and a cell waits for memory before it gives up.
 
-## Next
+## Since
 
-A folded cell indexes each tile once for every role that it plays; a sorted index could serve as the first atom's too. Sums are not
-yet multiplied out as counts are, so a join under `sum()` still emits every tuple.
+The loops now work on batches, their order is searched for, and sums are added up inside the join: see [batches.md](batches.md).

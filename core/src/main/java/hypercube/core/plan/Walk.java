@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 
 /**
  * The first steps of a join order, with what they would cost in one region and how many partial tuples they would leave.
- * Columns are taken to be independent, but for heavy values.
+ * Columns are taken to be independent of each other.
  */
 final class Walk {
     static final double INDEX_NANOS = 40;
