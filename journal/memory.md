@@ -34,3 +34,23 @@ finds room is luck. Any query with a wide expression in a key or an output could
 
 The last was the fix's own doing. Shorter chunks gave the cell 272,000 blocks, which took 30 MiB to know of and a read each.
 A cell twelve times the heap would have had no memory left to join in.
+
+## The margin
+
+Spark was told that the heap had 512 MiB, and the executors were given less (`_JAVA_OPTIONS=-Xmx320m`, `-Dspark.testing.memory=536870912`).
+Four threads an executor, on four cores of a busy machine:
+
+| Real heap, MiB | Before | After |
+|---|---|---|
+| 512 | An executor died in 1 of 3 runs, and in none of 2 more | 5 of 5 pass, in 61 to 74 s |
+| 320 | Three executors died of `OutOfMemoryError` within 30 s | Passes, in 89 s |
+| 256 | | Passes, in 100 s |
+
+The test now runs in the full suite, as does the one that writes 500 million rows (33 s).
+
+## Still not reserved
+
+- An index is reckoned as if each key had two rows. With unique keys its hash table is twice that.
+- To spread equal rows the same way in any order, `Occurrences` counts the distinct rows of one split that have a heavy key or no
+  key: 16 to 32 bytes each. That is bounded only by the size of a split.
+- A fetch is sized by its cell's average share of a mapper's output, so data that is sorted by a band can overfill the buffer.

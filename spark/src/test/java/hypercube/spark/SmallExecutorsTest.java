@@ -25,10 +25,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Executors in processes of their own, whose heaps are far smaller than the cells and the results. The tests that take minutes run only with {@code -Dlarge}. */
+/** Executors in processes of their own, whose heaps are far smaller than the cells and the results. */
 @Tag("slow")
 @Timeout(900)
 class SmallExecutorsTest {
@@ -63,7 +62,6 @@ class SmallExecutorsTest {
     }
 
     @Test
-    @EnabledIfSystemProperty(named = "large", matches = "true")
     void aCellFourTimesTheHeapGivesTheExactAnswer() {
         int memoBytes = 256;
         long rows = 3 * (4L * HEAP_MIB * 1024 * 1024 / memoBytes / 3 + 1);
@@ -87,7 +85,6 @@ class SmallExecutorsTest {
     }
 
     @Test
-    @EnabledIfSystemProperty(named = "large", matches = "true")
     void writesHalfABillionRows(@TempDir Path folder) throws SQLException {
         var executors = executors();
         var out = folder.resolve("out").toString();
