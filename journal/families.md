@@ -65,5 +65,7 @@ The machine was busier in the first run, so only the middle column is to be trus
 ## Wrong guesses
 
 - [The first design](night-sharing.md) held that queries with other constants have nothing to share beyond the scan.
+- At first, a query whose shared round failed went on to run its own. The fuzzer found one (seed 41013973 with `-Dfuzz.night=true`)
+  that so shuffled 1.8 times the estimate that it had first given. It now fails, and the night runs it afresh.
 - The loosest of `b >= 0.8 * a` and `b >= 0.9 * a` is the first only while `a` is positive. The bound that covers both is used only
   if the survey finds no value at or below zero.

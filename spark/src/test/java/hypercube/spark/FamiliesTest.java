@@ -71,6 +71,18 @@ class FamiliesTest {
     }
 
     @Test
+    void aSharedRoundThatFailsUnderwayIsNotFollowedByAnotherUnderTheSameEstimate() {
+        var queries = rings("1000 / (a.amount - b.amount + %d) > 2", 2000, 1);
+        queries.forEach(sql -> Hypercube.expect(spark.sql(sql)));
+        var both = spark.sql(RING + "a.amount + 1 = b.amount");
+        assertTrue(both.count() > 0, "the second member must divide by zero");
+
+        var failure = assertThrows(Exception.class, () -> Outcome.of(spark, queries.get(0)));
+        assertTrue(failure.getMessage().contains("SLACK_EXHAUSTED"), failure::toString);
+        checked(queries.get(0)).assertOneRound();
+    }
+
+    @Test
     void aJoinWithTooManyTuplesIsNotShared() {
         var paths = Stream.of(5, 9)
                 .map(

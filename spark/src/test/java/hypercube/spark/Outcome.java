@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.report.Report;
 import java.util.List;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -19,6 +20,16 @@ public record Outcome(Answer answer, Report report) {
     public static Outcome of(SparkSession session, Supplier<Dataset<Row>> query) {
         try (var watch = Hypercube.watch(session, estimate -> {})) {
             return new Outcome(Answer.of(query.get()), watch.report());
+        }
+    }
+
+    /** As a night does, runs the query once more if a round that it led for others has failed, and for no other reason. */
+    public static Outcome inANight(SparkSession session, String sql) {
+        try {
+            return of(session, sql);
+        } catch (Exception failed) {
+            if (!ExceptionUtils.getStackTrace(failed).contains("led for others")) throw failed;
+            return of(session, sql);
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.locks.ReentrantLock
 
 import scala.collection.mutable
 
+import hypercube.core.report.SlackExhaustedException
 import hypercube.spark.recognise.{Block, Outline, Totals}
 import hypercube.spark.round.{Audience, Tuning}
 import org.apache.commons.lang3.exception.ExceptionUtils
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory
  * The blocks that a session expects to run, and that differ only in their constants. The first to arrive joins the
  * [[Envelope]] of them all, and each then sifts its own tuples from the [[Haul]].
  *
- * Nothing depends on this: whenever it does not pay, or fails, a member runs its own round.
+ * Nothing depends on this: whenever it does not pay, or fails, the members run their own rounds.
  */
 private final class Family {
   private val waiting = mutable.ArrayBuffer.empty[Outline]
@@ -31,7 +32,7 @@ private final class Family {
   private def rounds: Int = synchronized(if (tries == 0) waiting.size else if (haul.isEmpty) waiting.size.min(1) else 0)
 
   private def serve(member: Outline, totals: Option[Totals], audience: Audience)(
-      join: Envelope => Haul): Option[Seq[Packed]] = try {
+      join: Envelope => Haul): Option[Seq[Packed]] = {
     def sift(from: Haul) = from.sift(member, totals)
     joining.lockInterruptibly()
     val sifted =
@@ -41,12 +42,12 @@ private final class Family {
           case None => envelope(member).flatMap(attempt(_, join)).flatMap(sift)
         }
       finally joining.unlock()
-    sifted.map(_.toList)
-  } finally
     synchronized {
       waiting -= member
       if (waiting.isEmpty) haul = None
     }
+    sifted.map(_.toList)
+  }
 
   private def envelope(leader: Outline): Option[Envelope] = synchronized {
     Option.when(tries > 0 && waiting.size > 1 && waiting.contains(leader)) {
@@ -62,9 +63,13 @@ private final class Family {
       joined
     } catch {
       case failure: Exception if !failure.isInstanceOf[InterruptedException] =>
-        if (ExceptionUtils.hasCause(failure, classOf[Haul.NotWorthIt])) tries = 0
         val why = ExceptionUtils.getRootCauseMessage(failure)
         Family.log.warn(s"A family of ${envelope.members.size} does not share this round. $why")
+        if (ExceptionUtils.indexOfType(failure, classOf[SlackExhaustedException]) < 0) tries = 0
+        // Rows have moved under the envelope's estimate, which would not cover a second round.
+        if (failure.isInstanceOf[Haul.Lost]) {
+          throw new SlackExhaustedException(s"The round that the query led for others has failed. Run it again. $why")
+        }
         None
     }
   }

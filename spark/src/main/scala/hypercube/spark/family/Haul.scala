@@ -3,6 +3,7 @@ package hypercube.spark.family
 import java.lang.ref.SoftReference
 
 import scala.util.Try
+import scala.util.control.NonFatal
 
 import hypercube.spark.columns.Generated
 import hypercube.spark.recognise.{Outline, Totals}
@@ -56,7 +57,10 @@ private object Haul {
     math.min(Runtime.getRuntime.maxMemory / 2 / members.max(8).min(32), 768L << 20).toDouble
 
   /** The members would do better to run one by one. */
-  final class NotWorthIt(why: String) extends RuntimeException(why)
+  private final class NotWorthIt(why: String) extends RuntimeException(why)
+
+  /** The round failed after its rows had begun to move. */
+  final class Lost(cause: Throwable) extends RuntimeException(cause)
 
   def of(session: SparkSession, envelope: Envelope, tuning: Tuning, audience: Audience): Haul = {
     val members = envelope.members.size
@@ -71,7 +75,9 @@ private object Haul {
           audience.forget(round.progress)
           throw failure
       }
-    val tuples = gather(joined, envelope.columns.size, mostBytes)
+    val tuples =
+      try gather(joined, envelope.columns.size, mostBytes)
+      catch { case NonFatal(failure) => throw new Lost(failure) }
     audience.moved(tuples.map(_.count.toLong).sum)
     new Haul(envelope, round.progress, tuples)
   }

@@ -63,7 +63,7 @@ final class Court implements AutoCloseable {
         trial.settings().forEach(spark.conf()::set);
         try {
             if (trial.settings().containsKey(Case.SHARE)) expectAmongRelatives(trial);
-            return judge(trial.query(), Outcome.of(spark, trial.query().sql()));
+            return judge(trial.query(), Outcome.inANight(spark, trial.query().sql()));
         } catch (Exception | AssertionError | StackOverflowError error) {
             return mayRaise(trial.query(), error) ? new Verdict.Undefined() : failure(error);
         } finally {
