@@ -138,7 +138,7 @@ public final class HdfsSettings {
                 .millis("dfs.client.failover.sleep.max.millis", patience.dividedBy(8))
                 .millis("dfs.client.write.exclude.nodes.cache.expiry.interval.millis", patience.multipliedBy(3))
                 .set("dfs.heartbeat.interval", "1s")
-                .millis("dfs.namenode.stale.datanode.interval", half)
+                .millis("dfs.namenode.stale.datanode.interval", patience.dividedBy(3))
                 .set("dfs.namenode.avoid.read.stale.datanode", true)
                 .set("dfs.namenode.avoid.write.stale.datanode", true)
                 // A silent DataNode's blocks are copied anew after twice this, and ten heartbeats.
