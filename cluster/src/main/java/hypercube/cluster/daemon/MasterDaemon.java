@@ -21,7 +21,8 @@ import java.util.Set;
 
 /**
  * A Spark master. Left alone it never notices that a gateway has frozen or lost power, and keeps the whole cluster
- * reserved for it; so the leader's supervisor watches the gateways, and dismisses one that has fallen silent.
+ * reserved for it; so the leader's supervisor watches the gateways, and dismisses one that has fallen silent: soon, if
+ * others confirm that its whole machine has.
  */
 public final class MasterDaemon implements Daemon {
     /** Whom the leader counts as alive: workers by address, and the ids of gateways' applications by name. */
@@ -115,7 +116,9 @@ public final class MasterDaemon implements Daemon {
                 continue;
             }
             long silentNanos = asked - silentSinceNanos.computeIfAbsent(id, any -> asked);
-            boolean gone = health != null && health.state() == Health.State.WAITING && silentNanos > 0;
+            boolean gone = health == null
+                    ? peers.confirmSilence(gateway, site.machine())
+                    : health.state() == Health.State.WAITING && silentNanos > 0;
             if (gone || silentNanos > site.layout().patience().dividedBy(2).toNanos() && !serves(gateway)) {
                 http.send("POST", site.endpoint(Port.MASTER_WEB) + "/app/kill/?terminate=true&id=" + id);
             }

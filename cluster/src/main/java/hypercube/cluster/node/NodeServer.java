@@ -14,6 +14,7 @@ import hypercube.cluster.report.Member;
 import hypercube.cluster.report.NodeReport;
 import hypercube.cluster.report.Peers;
 import hypercube.cluster.report.Running;
+import hypercube.gateway.pulse.Witness;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
@@ -71,6 +72,9 @@ final class NodeServer {
     void start() {
         answer("GET", "report", this::report);
         answer("POST", "found", this::found);
+        var layout = site.layout();
+        var witness = new Witness(layout.port(Port.NODE), layout.patience().dividedBy(5));
+        answer("GET", "silence/", name -> witness.isSilent(layout.machine(name).address()));
         daemons.forEach((role, supervision) -> {
             answer("GET", "health/" + role, supervision::health);
             answer("GET", "member/" + role, () -> member(supervision));

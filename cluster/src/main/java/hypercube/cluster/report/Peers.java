@@ -62,6 +62,15 @@ public final class Peers {
                 .findFirst();
     }
 
+    /** Whether the other coordinators find a machine silent too: some say so, and none denies it. */
+    public boolean confirmSilence(Machine suspect, Machine accuser) {
+        var others = layout.with(Role.ZOOKEEPER).stream()
+                .filter(machine -> !machine.equals(suspect) && !machine.equals(accuser))
+                .toList();
+        var opinions = ask(others, "GET", "silence/" + suspect.name(), Boolean.class);
+        return opinions.containsValue(true) && !opinions.containsValue(false);
+    }
+
     /** Tells the machines that they are founding a new cluster, and returns those that heard. */
     public List<Machine> found(List<Machine> machines) {
         return List.copyOf(ask(machines, "POST", "found", Boolean.class).keySet());
