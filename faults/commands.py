@@ -26,6 +26,7 @@ from lab.system import run
 
 HERE = Path(__file__).resolve().parent
 ISOLATED = "FAULTS_ISOLATED"
+UNSHARE = ("unshare", "--net", "--mount")
 
 
 def count(text):
@@ -60,7 +61,7 @@ def parser():
     options.add_argument("--gateways", nargs="+", required=True, metavar="HOST:PORT")
     options.add_argument("--seconds", type=float, required=True)
     command(check).add_argument("records", type=Path, nargs="+")
-    command(ledger_, clients, lab)
+    command(ledger_, clients, lab).add_argument("--optional", action="store_true", help="pass if it cannot run here")
     command(succession_, clients, lab)
     options = command(stalls_, clients, lab)
     options.add_argument("--victim", help="a machine (default: the last, which only works)")
@@ -103,6 +104,9 @@ def check(options):
 
 def ledger_(options):
     """Hold the ledger against the bytes that the kernel counts."""
+    if options.optional and "network" not in cluster.abilities(can_isolate()):
+        print("Not possible on this machine: counting bytes needs root, network namespaces and nftables")
+        return True
     with running_cluster(options) as (lab, _):
         return ledger.agrees_with_kernel(lab)
 
@@ -145,7 +149,7 @@ def running_cluster(options):
         run("ip", "link", "set", "lo", "up")
     else:
         subprocess.run([options.launcher.resolve(), "--version"], check=True)
-        if not options.unprivileged:
+        if not options.unprivileged and can_isolate():
             restart_isolated()
     os.environ["HYPERCUBE_NO_BUILD"] = "1"
     folder = new_folder(options)
@@ -155,12 +159,16 @@ def running_cluster(options):
         yield lab, new_traffic(options, folder, lab.gateways())
 
 
-def restart_isolated():
-    """Moves into new network and mount namespaces, if that is allowed; all that is made in them ends with the run."""
-    unshare = ["unshare", "--net", "--mount"]
+def can_isolate():
     with contextlib.suppress(OSError):
-        run(*unshare, "ip", "link", "set", "lo", "up")
-        os.execvpe("unshare", [*unshare, sys.executable, *sys.argv], os.environ | {ISOLATED: "1"})
+        run(*UNSHARE, "ip", "link", "set", "lo", "up")
+        return True
+    return False
+
+
+def restart_isolated():
+    """Moves into new network and mount namespaces; all that is made in them ends with the run."""
+    os.execvpe("unshare", [*UNSHARE, sys.executable, *sys.argv], os.environ | {ISOLATED: "1"})
 
 
 def main():

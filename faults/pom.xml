@@ -35,6 +35,16 @@
                 </configuration>
               </execution>
               <execution>
+                <id>ledger</id>
+                <phase>integration-test</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <commandlineArgs>ledger --optional</commandlineArgs>
+                </configuration>
+              </execution>
+              <execution>
                 <id>succession</id>
                 <phase>integration-test</phase>
                 <goals>
