@@ -64,12 +64,10 @@ final class RollCall implements DriverPlugin {
     }
 
     private void askAbout(Address suspect) {
-        if (witness.orElseThrow().isSilent(suspect.host())) {
-            if (roll.standsOut(suspect.executor())) {
-                dismiss(suspect.executor(), "its whole machine is silent");
-            }
-        } else if (witness.orElseThrow().refuses(suspect.host(), suspect.port())) {
-            dismiss(suspect.executor(), "its machine is up, and it no longer listens there");
+        boolean silent = witness.orElseThrow().isSilent(suspect.host());
+        boolean gone = silent || witness.orElseThrow().refuses(suspect.host(), suspect.port());
+        if (gone && roll.standsOut(suspect.executor())) {
+            dismiss(suspect.executor(), silent ? "its whole machine is silent" : "it no longer listens on its machine");
         }
     }
 
