@@ -128,6 +128,9 @@ public final class HdfsSettings {
                 .set("ipc.client.connect.max.retries", 1)
                 .set("ipc.client.connect.max.retries.on.timeouts", 1)
                 .set(OwnAddressSockets.DATANODE_PORT, layout.port(Port.DATANODE))
+                .set(OwnAddressSockets.NAMENODE_PORT, layout.port(Port.NAMENODE))
+                // Every machine asks about the same two, so the more there are, the less often.
+                .millis(OwnAddressSockets.NAMENODE_MILLIS, layout.pulse().multipliedBy(4))
                 .set(OwnAddressSockets.WITNESS_PORT, layout.port(Port.NODE))
                 .millis(OwnAddressSockets.WITNESS_MILLIS, patience.dividedBy(4))
                 .millis("dfs.client.socket-timeout", half)

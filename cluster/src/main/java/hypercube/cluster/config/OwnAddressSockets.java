@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.Map;
 import javax.net.SocketFactory;
 import org.apache.hadoop.conf.Configurable;
 import org.apache.hadoop.conf.Configuration;
@@ -17,15 +18,17 @@ import org.apache.hadoop.conf.Configuration;
  * <p>A NameNode knows a DataNode by the address that its calls come from. Left to the kernel, that is 127.0.0.1 for all
  * machines of a local cluster, and perhaps the wrong interface on a real machine that has several.
  *
- * <p>Every connection of HDFS's begins here, so this is also where {@link Pipelines} learns of them.
+ * <p>Every connection of HDFS's begins here, so this is also where {@link Connections} learns of them.
  */
 public final class OwnAddressSockets extends SocketFactory implements Configurable {
     static final String ADDRESS_PROPERTY = "hypercube.address";
     static final String DATANODE_PORT = "hypercube.datanode.port";
+    static final String NAMENODE_PORT = "hypercube.namenode.port";
+    static final String NAMENODE_MILLIS = "hypercube.namenode.interval.millis";
     static final String WITNESS_PORT = "hypercube.witness.port";
     static final String WITNESS_MILLIS = "hypercube.witness.millis";
 
-    private static Pipelines pipelines;
+    private static Connections connections;
 
     private Configuration conf;
 
@@ -39,13 +42,15 @@ public final class OwnAddressSockets extends SocketFactory implements Configurab
         return conf;
     }
 
-    private static synchronized Pipelines pipelines(Configuration conf) {
-        if (pipelines == null) {
+    private static synchronized Connections connections(Configuration conf) {
+        if (connections == null) {
             var timeout = Duration.ofMillis(conf.getLong(WITNESS_MILLIS, 0));
-            pipelines =
-                    new Pipelines(conf.getInt(DATANODE_PORT, 0), new Witness(conf.getInt(WITNESS_PORT, 0), timeout));
+            var intervals = Map.of(
+                    conf.getInt(DATANODE_PORT, 0), timeout.dividedBy(5),
+                    conf.getInt(NAMENODE_PORT, 0), Duration.ofMillis(conf.getLong(NAMENODE_MILLIS, 0)));
+            connections = new Connections(intervals, new Witness(conf.getInt(WITNESS_PORT, 0), timeout));
         }
-        return pipelines;
+        return connections;
     }
 
     /** Hadoop needs a socket that has a channel. In a process that has not named its address, the kernel chooses. */
@@ -56,7 +61,7 @@ public final class OwnAddressSockets extends SocketFactory implements Configurab
         if (address != null) {
             socket.bind(new InetSocketAddress(address, 0));
         }
-        pipelines(conf).watch(socket.getChannel());
+        connections(conf).watch(socket.getChannel());
         return socket;
     }
 

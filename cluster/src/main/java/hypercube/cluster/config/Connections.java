@@ -15,44 +15,48 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.commons.lang3.concurrent.BasicThreadFactory;
 import org.apache.commons.lang3.reflect.MethodUtils;
 
 /**
- * One process's connections to DataNodes. Those to a machine that has fallen silent are broken, and HDFS then goes on
- * with other copies as it does after a crash. Left alone a writer would wait for up to 20 s, which no setting can bring
- * below 15.
+ * One process's connections to DataNodes and NameNodes. Those to a machine that has fallen silent are broken, and HDFS
+ * then goes on with another as it does after a crash. Left alone a writer would wait for up to 20 s, which no setting
+ * can bring below 15, and a client would wait for a dead NameNode anew each time that its turn came.
  */
-final class Pipelines {
-    /** A connection is asked about once in this many looks, so most have ended before they are. */
-    private static final int LOOKS_BETWEEN_QUESTIONS = 3;
+final class Connections {
+    /** By then HDFS sends nobody to a lost machine any more. */
+    private static final int MOST_QUESTIONS = 8;
 
     private static final int LOOKS_IN_TIMEOUT = 10;
     private static final int SHUT_RDWR = 2;
 
-    private final int dataNodePort;
+    private final Map<Integer, Duration> intervals;
+    private final Duration look;
     private final Witness witness;
     private final Map<SocketChannel, Integer> looks = Collections.synchronizedMap(new WeakHashMap<>());
     private final Set<String> asking = ConcurrentHashMap.newKeySet();
     private final ExecutorService askers;
 
-    private String lost;
-    private long lostNanos;
+    /** Only one machine at a time. If more are silent, it may be this one that is cut off. */
+    private final AtomicReference<String> lost = new AtomicReference<>();
 
-    Pipelines(int dataNodePort, Witness witness) {
-        this.dataNodePort = dataNodePort;
+    /** @param intervals by the port that a connection leads to, how often its machine is asked about while it is open */
+    Connections(Map<Integer, Duration> intervals, Witness witness) {
+        this.intervals = intervals;
+        this.look = witness.timeout().dividedBy(LOOKS_IN_TIMEOUT);
         this.witness = witness;
         var threads = new BasicThreadFactory.Builder()
-                .namingPattern("pipelines-%d")
+                .namingPattern("connections-%d")
                 .daemon(true)
                 .build();
         askers = Executors.newCachedThreadPool(threads);
-        long lookMillis = witness.timeout().toMillis() / LOOKS_IN_TIMEOUT;
         Executors.newSingleThreadScheduledExecutor(threads)
-                .scheduleWithFixedDelay(this::look, 0, lookMillis, TimeUnit.MILLISECONDS);
+                .scheduleWithFixedDelay(this::look, 0, look.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    /** It need not be connected yet, and is ignored unless it comes to lead to a DataNode. */
+    /** It need not be connected yet, and is ignored unless it comes to lead to one of those ports. */
     void watch(SocketChannel channel) {
         looks.put(channel, 0);
     }
@@ -66,11 +70,12 @@ final class Pipelines {
         }
         now.forEach((channel, count) -> {
             try {
-                if (channel.getRemoteAddress() instanceof InetSocketAddress peer && peer.getPort() == dataNodePort) {
+                if (channel.getRemoteAddress() instanceof InetSocketAddress peer
+                        && intervals.containsKey(peer.getPort())) {
                     String host = peer.getAddress().getHostAddress();
-                    if (isLost(host)) {
+                    if (host.equals(lost.get())) {
                         sever(channel);
-                    } else if (count % LOOKS_BETWEEN_QUESTIONS == 0) {
+                    } else if (count % (1 + intervals.get(peer.getPort()).dividedBy(look)) == 0) {
                         askAbout(host);
                     }
                 }
@@ -83,29 +88,15 @@ final class Pipelines {
     private void askAbout(String host) {
         if (asking.add(host)) {
             askers.execute(() -> {
-                if (witness.isSilent(host)) {
-                    giveUp(host);
+                if (witness.isSilent(host) && lost.compareAndSet(null, host)) {
+                    for (int times = 0; times < MOST_QUESTIONS && witness.isSilent(host); times++) {
+                        LockSupport.parkNanos(look.toNanos());
+                    }
+                    lost.set(null);
                 }
                 asking.remove(host);
             });
         }
-    }
-
-    /** Only one machine at a time. If more are silent, it may be this one that is cut off. */
-    private synchronized void giveUp(String host) {
-        if (host.equals(lost) || !lostWithin(witness.timeout().multipliedBy(4))) {
-            lost = host;
-            lostNanos = System.nanoTime();
-        }
-    }
-
-    /** For a little while, until the NameNode sends nobody there any more. */
-    private synchronized boolean isLost(String host) {
-        return host.equals(lost) && lostWithin(witness.timeout());
-    }
-
-    private boolean lostWithin(Duration time) {
-        return lost != null && System.nanoTime() - lostNanos < time.toNanos();
     }
 
     /** Closing it would not wake a thread that waits on it, and Java shuts down no socket that is still connecting. */

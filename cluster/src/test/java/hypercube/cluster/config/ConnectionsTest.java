@@ -12,12 +12,13 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.Map;
 import org.apache.hadoop.net.NetUtils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** A server that accepts nothing is like a frozen one, and once its backlog is full like one that is cut off. */
-class PipelinesTest {
+class ConnectionsTest {
     private static final Duration TIMEOUT = Duration.ofMillis(100);
     private static final int FOR_EVER_MILLIS = 60_000;
 
@@ -27,10 +28,10 @@ class PipelinesTest {
     @AutoClose
     private final ServerSocket witness = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
 
-    private final Pipelines pipelines =
-            new Pipelines(dataNode.getLocalPort(), new Witness(witness.getLocalPort(), TIMEOUT));
+    private final Connections connections = new Connections(
+            Map.of(dataNode.getLocalPort(), TIMEOUT.dividedBy(5)), new Witness(witness.getLocalPort(), TIMEOUT));
 
-    PipelinesTest() throws IOException {}
+    ConnectionsTest() throws IOException {}
 
     @Test
     void aReadFromASilentMachineEnds() throws IOException {
@@ -55,7 +56,7 @@ class PipelinesTest {
 
     private Socket connect() throws IOException {
         var channel = SocketChannel.open();
-        pipelines.watch(channel);
+        connections.watch(channel);
         NetUtils.connect(channel.socket(), dataNode.getLocalSocketAddress(), FOR_EVER_MILLIS);
         return channel.socket();
     }
