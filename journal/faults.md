@@ -50,7 +50,7 @@ The second was found by reading the record, not by the checker: that query began
 so it was excused as having met two. The rule errs on that side.
 
 Slow, but no violation: in one of the real clusters, two-second queries twice stalled for over 30 s after one worker was lost for about 15 s.
-We did not find out why.
+[HDFS's write pipelines](silent-machines.md) are the likely cause, and no longer wait.
 
 ## Planted defects
 
@@ -73,5 +73,8 @@ at 1.25 times the estimate. Before the estimate, at most 0.1% of the bytes had c
 
 - Our first "hang" was the test's own. The stock `pyspark-client` shares one thread pool among all sessions, and can deadlock when the garbage
   collector closes a session while others are busy. The harness now closes only its session's channel.
-- We waited for a *whole* cluster after every fault, and that took a minute: HDFS was waiting for a copy that a dead machine owed. The
-  time-out is now shorter, and the harness waits for all copies only around faults that destroy data.
+- We waited for a *whole* cluster after every fault, and that took a minute: HDFS was waiting for a copy that a dead machine owed. We
+  shortened that time-out, and for a while waited for all copies only around faults that destroy data. That was weaker, and needless: with the
+  strict wait back, seed 103 struck 40 faults in ten minutes, as it had struck 39 without.
+- We excused a failed query if it met the loss of a coordinator, a full disk, or the tail of an earlier recovery. That hid two bugs. The
+  stricter check finds exactly those two queries in the old records, once each fault is told which gateway it took.

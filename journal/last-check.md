@@ -18,7 +18,8 @@ meanwhile, so there are three runs. None was repeated, and only the last, which 
 214 that read each version at the end. Two more faults missed, and are not counted. The first two runs had the rare wrong answer that
 `ef89321` mends, and did not meet it; so a clean run says little about that fix.
 
-Reading the failures that the checker excuses showed two weaknesses. Both were reported failures, not wrong answers. **Neither is mended.**
+Reading the failures that the checker excuses showed two weaknesses. Both were reported failures, not wrong answers. Both have
+since [been mended](silent-machines.md), the harness waits for every copy again, and the checker no longer excuses either.
 
 - **One machine's death cost three more workers** (seed 103). The leading master's machine was killed, and the new master recovered only
   two of the five workers. Three healthy ones stayed unknown to it, so their supervisors killed them 10 s later, and a query failed with
