@@ -38,11 +38,15 @@ We took the witness, in three places.
 | Who | Then |
 |---|---|
 | A gateway (`pulse/RollCall`) | Dismisses the executor, and tells the others with their next beat to hang up on it |
-| Every client and DataNode of HDFS (`Connections`) | Shuts its sockets to that DataNode, so that HDFS recovers as from a crash |
+| Every client and DataNode of HDFS (`Connections`) | Shuts its sockets to that DataNode or NameNode, so that HDFS recovers as from a crash |
 | The leading master's supervisor | Frees a gateway's executors, if another coordinator finds its machine silent too |
 
 Whoever is cut off finds all others silent. So the short way is taken for one machine at a time, or a quarter of the executors, and
 a gateway needs a second opinion. The price: a fault of 4 to 12 s, which used to be sat out, now costs an executor and its warm state.
+
+The worst machine to lose is the first, which at the start leads ZooKeeper, HDFS and Spark at once. Frozen (`--victim m1`), it had
+successors after about 10 s: 3 for ZooKeeper to notice, and then a whole session's 5. The longest query took 17.6 s, and 14.2 s once clients
+also hung up on the NameNode; one run each.
 
 ## A full disk
 
