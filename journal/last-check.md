@@ -60,6 +60,7 @@ reports, so a query that fails outside a night is not held to 1.5.
 | The fuzzer lets a semi join be pushed into a union (`1d6f487`) | **As strict where it matters.** It allowed one fallback of any kind; now any number, but never an inner join. The scaled buffers leave the default draws alone |
 | The fuzzer allows more rounds where Spark pushes a `LIMIT` or a semi join into a block | **Weaker.** Only the final form was committed. It went by the query's text, so a join on bands alone under a `LIMIT`, or any block under a semi join, could have taken extra rounds unnoticed. Now Spark's own plan must show the cut |
 | `SkewTest`'s triangle over three values became three clearing houses | **Sound, but narrower.** The limits are the same, and the old data has nothing to balance. But its checks of the answer and of copies went too, and no cycle had a variable of three values. Both checks are back, and a new triangle has one: 1.01 times the mean |
+| The fuzzer runs a query again if the round that it led for others failed (`e94fe06`) | **Weaker,** since any crash of the engine in such a round was excused. Now only the others' arithmetic is, or too many tuples |
 | Two tests on two executors expect the reserve (`dc142b9`) | **As strict,** by reading. Rows stay within 10% of the plan, and the estimate must be exactly the documented one. CI now runs them |
 
 ## Found on the way

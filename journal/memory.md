@@ -48,6 +48,9 @@ Four threads an executor, on four cores of a busy machine:
 
 The test now runs in the full suite, as does the one that writes 500 million rows (33 s).
 
+A whole night of 200 queries over 6 million transfers, with its resident tables, also completes in one process that is driver and
+executor at once, on four cores and a heap of 1,300 MiB. At most 691 MiB were left after a full collection. Its answers were not checked.
+
 ## Still not reserved
 
 - An index is reckoned as if each key had two rows. With unique keys its hash table is twice that.

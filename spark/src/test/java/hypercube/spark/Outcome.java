@@ -23,12 +23,16 @@ public record Outcome(Answer answer, Report report) {
         }
     }
 
-    /** As a night does, runs the query once more if a round that it led for others has failed, and for no other reason. */
+    /**
+     * As a night does, runs the query once more if a round that it led for others has failed; but only if that was for
+     * their arithmetic or their many tuples, so that no bug of the engine's is hidden.
+     */
     public static Outcome inANight(SparkSession session, String sql) {
         try {
             return of(session, sql);
         } catch (Exception failed) {
-            if (!ExceptionUtils.getStackTrace(failed).contains("led for others")) throw failed;
+            var excused = "(?s).*led for others has failed. Run it again. [\\w.$]*(ArithmeticException|NotWorthIt):.*";
+            if (!ExceptionUtils.getStackTrace(failed).matches(excused)) throw failed;
             return of(session, sql);
         }
     }
