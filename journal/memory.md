@@ -7,7 +7,7 @@ Spark manages 127 MiB of such a heap, so some 350 MiB were in use that nobody ha
 
 ## Measuring
 
-The collector's log cannot tell live from floating, so an agent took a class histogram, which collects everything first, every
+The collector's log cannot tell live from floating, so a thread in each executor took a class histogram, which collects everything first, every
 0.4 s, and wrote Spark's own account beside it. A histogram can miss a shorter peak. An idle executor has 25 MiB live.
 
 We suspected the join: fetches, Netty, indexes being built. **It was the survey and the map.** A scanned chunk ends at 2 MiB of
