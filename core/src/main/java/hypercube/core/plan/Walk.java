@@ -8,10 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/**
- * The first steps of a join order, with what they would cost in one region and how many partial tuples they would leave.
- * Columns are taken to be independent of each other.
- */
+/** The first steps of a join order, and what they would cost in one region. */
 final class Walk {
     static final double INDEX_NANOS = 40;
     /** A row of the first atom needs no hash table and seldom any sorting. */
@@ -31,27 +28,17 @@ final class Walk {
 
     private static final double WAITING_CORES = 32;
     private static final double SELDOM = 0.25;
-    private static final double MOST_TUPLES = 1e100;
 
     private final Odds odds;
-    /** By variable. */
-    private final double[] shares;
-
+    private final Frontier frontier;
     private final List<JoinOrder.Step> steps = new ArrayList<>();
     /** Lookups that can be made and have not been. */
     private final List<JoinOrder.Narrow> owed = new ArrayList<>();
 
     private final BitSet bound = new BitSet();
-    /** By atom, the rows that agree with a tuple. */
-    private final double[] matches;
-    /** By bound variable, how many values it takes, and the atom that gave them. */
-    private final double[] values;
-
-    private final int[] binders;
     private long narrowed;
     private long scanned;
     private long seldomRead;
-    private double tuples = 1;
     private double nanos;
     private double intermediates;
     /** The fraction of the work that may hang on a few rows of the first atom, which slices cannot divide. */
@@ -59,29 +46,19 @@ final class Walk {
 
     Walk(Odds odds, double[] shares) {
         this.odds = odds;
-        this.shares = shares;
-        this.values = new double[shares.length];
-        this.binders = new int[shares.length];
-        this.matches = new double[odds.query.size()];
-        for (int atom = 0; atom < matches.length; atom++) {
-            matches[atom] = rows(atom);
-            nanos += INDEX_NANOS * rows(atom);
-        }
+        this.frontier = new Frontier(odds, shares);
+        this.nanos = indexNanos();
     }
 
     private Walk(Walk before) {
         odds = before.odds;
-        shares = before.shares;
+        frontier = new Frontier(before.frontier);
         steps.addAll(before.steps);
         owed.addAll(before.owed);
         bound.or(before.bound);
-        matches = before.matches.clone();
-        values = before.values.clone();
-        binders = before.binders.clone();
         narrowed = before.narrowed;
         scanned = before.scanned;
         seldomRead = before.seldomRead;
-        tuples = before.tuples;
         nanos = before.nanos;
         intermediates = before.intermediates;
         lump = before.lump;
@@ -97,13 +74,12 @@ final class Walk {
 
     /** With the least that its tuples will yet cost. */
     double nanos() {
-        return nanos + OUTPUT_NANOS * tuples;
+        return nanos + OUTPUT_NANOS * frontier.tuples();
     }
 
     /** Without the indexes, which regions may share. */
     double loopNanos() {
-        double rows = IntStream.range(0, matches.length).mapToDouble(this::rows).sum();
-        return Math.max(0, nanos() - INDEX_NANOS * rows);
+        return Math.max(0, nanos() - indexNanos());
     }
 
     /** What walks are compared by: cores that wait for a straggler are as good as spent. */
@@ -113,11 +89,7 @@ final class Walk {
 
     /** The tuples, with the rows of atoms that are only counted multiplied out. */
     double combinations() {
-        double combinations = tuples;
-        for (int atom : Query.members(odds.query.allAtoms() & ~scanned)) {
-            combinations = Math.min(MOST_TUPLES, combinations * matches[atom]);
-        }
-        return combinations;
+        return frontier.combinations(odds.query.allAtoms() & ~scanned);
     }
 
     /** The partial tuples that there were before each variable was bound. */
@@ -141,7 +113,7 @@ final class Walk {
         long contested = 0;
         boolean isConnected = false;
         for (int variable = bound.nextClearBit(0);
-                variable < shares.length;
+                variable < odds.holders.length;
                 variable = bound.nextClearBit(variable + 1)) {
             long sides = odds.holders[variable] & reached;
             int chosen = variable;
@@ -187,7 +159,7 @@ final class Walk {
         if (!walk.owed.isEmpty()) {
             var trial = new Walk(walk);
             loop.accept(trial);
-            if (!walk.settle(0, trial.tuples / walk.tuples)) {
+            if (!walk.settle(0, trial.frontier.tuples() / walk.frontier.tuples())) {
                 return trial;
             }
         }
@@ -199,10 +171,11 @@ final class Walk {
     private boolean settle(long needed, double fraction) {
         int before = owed.size();
         for (JoinOrder.Narrow narrow : List.copyOf(owed)) {
-            if (Query.has(needed, narrow.atom()) || passing(narrow.atom(), narrow.variable()) <= fraction) {
+            if (Query.has(needed, narrow.atom()) || frontier.passing(narrow.atom(), narrow.variable()) <= fraction) {
                 owed.remove(narrow);
                 steps.add(narrow);
-                nanos += tuples * (Query.has(narrowed, narrow.atom()) ? searchNanos(narrow.atom()) : LOOKUP_NANOS);
+                nanos += frontier.tuples()
+                        * (Query.has(narrowed, narrow.atom()) ? searchNanos(narrow.atom()) : LOOKUP_NANOS);
                 narrow(narrow.atom(), narrow.variable());
             }
         }
@@ -212,21 +185,21 @@ final class Walk {
     private void scan(int atom, double doubt) {
         Odds.Confinement confinement = odds.confinement(atom, scanned);
         List<Integer> binds = unbound(atom);
-        double taken = tuples * matches[atom] * confinement.sought();
-        nanos += doubt * (tuples * (confinement.seek() == null ? 0 : searchNanos(atom)) + ROW_NANOS * taken);
+        double taken = frontier.tuples() * frontier.matches(atom) * confinement.sought();
+        nanos += doubt * (frontier.tuples() * (confinement.seek() == null ? 0 : searchNanos(atom)) + ROW_NANOS * taken);
         if (steps.isEmpty()) {
-            nanos -= SPARED_INDEX_NANOS * rows(atom);
+            nanos -= SPARED_INDEX_NANOS * frontier.rows(atom);
             lump = odds.lump(atom);
         }
-        seldomRead |= Math.max(taken, tuples) < SELDOM * rows(atom) ? 1L << atom : 0;
-        intermediates += binds.isEmpty() || steps.isEmpty() ? 0 : tuples;
+        seldomRead |= Math.max(taken, frontier.tuples()) < SELDOM * frontier.rows(atom) ? 1L << atom : 0;
+        intermediates += binds.isEmpty() || steps.isEmpty() ? 0 : frontier.tuples();
         steps.add(new JoinOrder.Scan(atom, binds, confinement.seek()));
-        grow(matches[atom] * confinement.passing());
+        frontier.grow(frontier.matches(atom) * confinement.passing());
         scanned |= 1L << atom;
         for (Query.Condition condition : odds.query.conditions()) {
             if (!condition.late() && Query.has(condition.atoms(), atom) && (condition.atoms() & ~scanned) == 0) {
-                nanos += CONDITION_NANOS * tuples;
-                grow(CONDITION_PASSES);
+                nanos += CONDITION_NANOS * frontier.tuples();
+                frontier.grow(CONDITION_PASSES);
             }
         }
         binds.forEach(variable -> bind(variable, atom, 1L << atom));
@@ -236,71 +209,44 @@ final class Walk {
         int proposer = Long.numberOfTrailingZeros(sides);
         double all = 0;
         for (int atom : Query.members(sides)) {
-            proposer = matches[atom] < matches[proposer] ? atom : proposer;
-            all += matches[atom];
+            proposer = frontier.matches(atom) < frontier.matches(proposer) ? atom : proposer;
+            all += frontier.matches(atom);
         }
-        double proposals = Math.min(matches[proposer], distinct(proposer, variable));
+        double proposals = frontier.proposals(proposer, variable);
         double sifting = Math.min(SIFT_NANOS * all, proposals * (ROW_NANOS + SEARCH_STEP_NANOS * Math.log(all)));
-        nanos += tuples * (INTERSECTION_NANOS + sifting);
-        intermediates += tuples;
+        nanos += frontier.tuples() * (INTERSECTION_NANOS + sifting);
+        intermediates += frontier.tuples();
         steps.add(new JoinOrder.Intersect(variable, sides));
-        grow(proposals);
-        matches[proposer] /= proposals;
+        frontier.propose(proposer, variable);
         bind(variable, proposer, sides);
         for (int atom : Query.members(sides & ~(1L << proposer))) {
             narrow(atom, variable);
         }
-        nanos += tuples * ROW_NANOS;
+        nanos += frontier.tuples() * ROW_NANOS;
     }
 
     private void bind(int variable, int binder, long done) {
         bound.set(variable);
-        binders[variable] = binder;
-        values[variable] = distinct(binder, variable);
+        frontier.bind(variable, binder);
         for (int atom : Query.members(odds.holders[variable] & ~done)) {
             owed.add(new JoinOrder.Narrow(atom, variable));
         }
     }
 
     private void narrow(int atom, int variable) {
-        double expected = expected(atom, variable);
-        double passing = passing(atom, variable);
-        grow(passing);
-        matches[atom] = expected / passing;
-        values[variable] = Math.min(values[variable], distinct(atom, variable));
+        frontier.narrow(atom, variable);
         narrowed |= 1L << atom;
     }
 
-    /** The rows that a lookup finds, on average. */
-    private double expected(int atom, int variable) {
-        double skew = odds.skew(atom, binders[variable], variable);
-        return matches[atom] * Math.min(1, skew / Math.max(values[variable], distinct(atom, variable)));
-    }
-
-    /** The fraction of lookups that find any. */
-    private double passing(int atom, int variable) {
-        double present = distinct(atom, variable) / Math.max(values[variable], distinct(atom, variable));
-        return Math.min(present, expected(atom, variable));
-    }
-
-    private void grow(double factor) {
-        tuples = Math.max(1 / MOST_TUPLES, Math.min(MOST_TUPLES, tuples * factor));
-    }
-
     private double searchNanos(int atom) {
-        return ROW_NANOS + SEARCH_STEP_NANOS * Math.log(1 + matches[atom]) / Math.log(2);
+        return ROW_NANOS + SEARCH_STEP_NANOS * Math.log(1 + frontier.matches(atom)) / Math.log(2);
     }
 
-    private double rows(int atom) {
-        double rows = Math.max(1, odds.rows(atom));
-        for (int variable : odds.variables[atom]) {
-            rows /= shares[variable];
-        }
-        return rows;
-    }
-
-    private double distinct(int atom, int variable) {
-        return Math.max(1, odds.distinct(atom, variable) / shares[variable]);
+    private double indexNanos() {
+        return INDEX_NANOS
+                * IntStream.range(0, odds.query.size())
+                        .mapToDouble(frontier::rows)
+                        .sum();
     }
 
     private List<Integer> unbound(int atom) {
