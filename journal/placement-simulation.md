@@ -44,3 +44,7 @@ The simulated scheduler offers free slots at random, and holds one query. It say
 One of the 25,000 rounds (`-Drounds=25000`, seed 23457) still trips the limit of one hour. It has one cell, 16 seats and 16 one-core
 machines. The slack is all reserved for losing that cell's executor, so nobody may help, and that executor does the 16 slices alone. It
 has finished 15 when the hour ends. That is slow and not stuck, but the test cannot tell the two apart.
+
+We looked again, and left both the test and the system as they are. The round is given 16 minutes of work, and a machine may be four
+times as slow, so the hour can pass with no fault at all. Help would need a second copy of the cell to count as cover for the first,
+and to be kept until the round ends. That would at best halve a join that has one cell for 16 machines, which is the planner's to avoid.

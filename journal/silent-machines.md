@@ -65,6 +65,24 @@ workers from ZooKeeper, which fences nobody. Only then did it read that it no lo
 that it has taken, as the roll call does, so a clock that jumps dismisses nobody. `faults/run succession` lost an executor with the old master,
 and loses none now.
 
+## The runs afterwards
+
+`faults/run strike` on 5 local machines, with the strict wait and the stricter checker. None was repeated.
+
+| With | Faults | Queries complete, not | Met one lost machine, not their gateway's | Violations |
+|---|--:|--:|--:|---|
+| `--seed 103 --transfers 5e5 --seconds 600` | 40 | 348, 11 | 114 | None |
+| `--seed 311 --transfers 5e5 --faults 200 --seconds 690` | 59 | 718, 7 | 229 | None |
+| `--seed 5 --transfers 3e5 --kinds full_disk --faults 5` | 5 | 93, 0 | 66 | None |
+| `--seed 7 --transfers 3e5 --seconds 400 --kinds power_loss freeze_machine isolate_machine one_way_partition packet_loss full_disk clock_skew` | 17 | 320, 7 | 166 | **One hang** |
+
+The hang was a stock Python client whose gateway lost power a second into its query. Our reading: its request for the status had been
+acknowledged and not yet read, so it had nothing more to send, and the one reset that the dying kernel sent was lost. Staging just that
+left a stock client still waiting after 50 s, while one with gRPC's pings had its error in 10. No server can mend this. The documents
+now say how to turn pings on; the harness is unchanged, and may meet it again.
+
+In that run a silent gateway's executors were freed 4 and 5 s after its power loss. By the old rule's time-outs it took about 15.
+
 ## Wrong guesses
 
 - Small writes first seemed never to stall: 0.3 and 0.4 s. Those runs came after kills on the same cluster, and no write went to
@@ -76,3 +94,6 @@ and loses none now.
 
 A frozen executor on a living machine still takes 12 s. A machine that loses three packets in ten is heard often enough to stay, and
 held queries up for as long as that lasted, 18 s.
+
+Ports are fixed, so when a master's old connection to a machine that has lost power is reset at last, Spark takes the worker or gateway
+that has just started there for dead. They register or restart by themselves; seen once, it kept a gateway away for 17 s more.
