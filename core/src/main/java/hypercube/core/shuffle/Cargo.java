@@ -12,13 +12,18 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** What the tiles of one lane hold: all that a cell needs to know of the routing. */
-public record Cargo(long atoms, int[] columns, long indexBytes) implements Serializable {
+/**
+ * What the tiles of an atom's lane hold: all that a cell needs to know of the routing.
+ *
+ * @param indexBytes for a row in the indexes of all the lane's atoms
+ * @param ownIndexBytes for a row in this atom's index alone
+ */
+public record Cargo(long atoms, int[] columns, long indexBytes, long ownIndexBytes) implements Serializable {
     public static List<Cargo> byAtom(Query query, Routing routing) {
         return IntStream.range(0, query.size())
                 .mapToObj(atom -> routing.lanes().stream()
                         .filter(lane -> Query.has(lane.atoms(), atom))
-                        .map(lane -> new Cargo(lane.atoms(), lane.columns(), Index.rowBytes(query, lane.atoms())))
+                        .map(lane -> new Cargo(lane.atoms(), lane.columns(), Index.rowBytes(query, lane.atoms()), Index.rowBytes(query, 1L << atom)))
                         .findFirst()
                         .orElseThrow())
                 .toList();
@@ -32,6 +37,11 @@ public record Cargo(long atoms, int[] columns, long indexBytes) implements Seria
                 : LongStream.generate(() -> atoms).limit(rows.size()).toArray();
         int[] all = IntStream.range(0, rows.size()).toArray();
         return new BlockWriter().write(blocks.get(0).header().tile(), rows, columns, all, masks, 0, all.length);
+    }
+
+    /** The same tiles, unpacked for this atom and no other. */
+    Cargo unshared() {
+        return new Cargo(atoms, columns, ownIndexBytes, ownIndexBytes);
     }
 
     /** The memory that blocks take once they are unpacked and indexed. */

@@ -40,8 +40,9 @@ public final class SliceRun implements AutoCloseable {
         }
         long wanted = holding.unpackedBytes(slice.cell().regions());
         reserved = wanted;
+        // Small steps, since the passes over batches grow as a power of the shortfall.
         while (reserved > 0 && !holding.memory().tryReserve(reserved)) {
-            reserved /= 2;
+            reserved = reserved * 15 / 16;
         }
         unpacked = reserved == wanted ? new HashMap<>() : null;
     }
@@ -87,7 +88,7 @@ public final class SliceRun implements AutoCloseable {
             long[] bytes = new long[atoms];
             for (int atom = 0; atom < atoms; atom++) {
                 blocks.add(holding.blocks(region, atom));
-                bytes[atom] = holding.cargo(atom).unpackedBytes(blocks.get(atom));
+                bytes[atom] = holding.cargo(atom).unshared().unpackedBytes(blocks.get(atom));
                 counts[atom] = 1;
             }
             while (divide(bytes)) {}
