@@ -16,6 +16,7 @@ final class Pace {
     private int finishedSlices;
     private long usualFetchMillis;
     private long longestLotMillis;
+    private long longestCellMillis;
     private long startedMillis;
 
     Pace(Placement.Cluster cluster, Slack slack) {
@@ -49,6 +50,7 @@ final class Pace {
         finishedSlices++;
         if (lot.waiting.isEmpty()) {
             longestLotMillis = Math.max(longestLotMillis, cluster.millis() - lot.startedMillis + 1);
+            longestCellMillis = Math.max(longestCellMillis, cellMillis[lot.cell]);
         }
         if (worker.fetching) {
             usualFetchMillis = usualFetchMillis == 0 ? millis + 1 : (7 * usualFetchMillis + millis) / 8 + 1;
@@ -68,11 +70,15 @@ final class Pace {
                 .filter(lot -> lot.rows() <= slack.afterOrphans());
     }
 
-    /** Being long is not enough: most work must be done, and the lot far slower than any that has ended. */
+    /**
+     * Being long is not enough: most work must be done, and the lot far slower than any that has ended. Among other
+     * queries, cells also begin late and a helper has better to do, so more than a whole cell's work must be left.
+     */
     private boolean isUrgent(Lot lot) {
         return progress() > MOSTLY_DONE
                 && longestLotMillis > 0
-                && millisLeft(lot) > Math.max(URGENT_MILLIS, 2 * longestLotMillis);
+                && millisLeft(lot) > Math.max(URGENT_MILLIS, 2 * longestLotMillis)
+                && (cluster.hasSlotsToSpare() || millisLeft(lot) * lot.workers > longestCellMillis);
     }
 
     private long millisLeft(Lot lot) {

@@ -23,7 +23,11 @@ public record Cargo(long atoms, int[] columns, long indexBytes, long ownIndexByt
         return IntStream.range(0, query.size())
                 .mapToObj(atom -> routing.lanes().stream()
                         .filter(lane -> Query.has(lane.atoms(), atom))
-                        .map(lane -> new Cargo(lane.atoms(), lane.columns(), Index.rowBytes(query, lane.atoms()), Index.rowBytes(query, 1L << atom)))
+                        .map(lane -> new Cargo(
+                                lane.atoms(),
+                                lane.columns(),
+                                Index.rowBytes(query, lane.atoms()),
+                                Index.rowBytes(query, 1L << atom)))
                         .findFirst()
                         .orElseThrow())
                 .toList();
