@@ -26,3 +26,26 @@ resident table are also counted, and a copy that has the wrong number is scanned
 
 The wrong guess was that a standard concurrent collection needs no suspicion. The link from these races to the two seeds is by
 reading the code, not by replay. [102,000 queries have been fuzzed since](fuzzing.md), without a wrong answer.
+
+## The second visit, with families
+
+The night now finished on 64 VMs, in 156 s. The next night, with the same data, took 483 s.
+
+**A cliff in memory.** The planner's two best grids for the ring of four were close, and another sample tipped it to 16 folded cells,
+to be joined piece by piece. A folded piece has a tile for each atom, and each tile was reckoned with the indexes of all four atoms.
+So a piece seemed not to fit, the reservation was *halved* until it was granted, and the join fell back to every combination of
+batches, whose number grows as the fourth power of the shortfall. Cells took 124 to 392 s. Thread dumps showed indexes being built
+over and over; the first guess, from a single dump, was an endless loop in the new hash table.
+
+A batch is now reckoned by its own atom's index, and the reservation shrinks in sixteenths. One such cell on one core:
+
+| Seconds | Before | After |
+|---|--:|--:|
+| 03, 7.6 million rows in 600 MB | over 100, stopped | 28 |
+| 02, 24 million rows in 1 GB | 60 | 28 |
+
+Given enough memory, a cell of 02 takes about a quarter of that for each row. What pieces cost is the night's largest item at this
+size, and the next thing to mend: `Index.rowBytes` overstates what indexes take, and neighbouring pieces index the same tile again.
+
+**Help that nobody needed.** Calm nights shuffled up to 1.30 times an estimate. Among other rounds, a round's cells begin at different
+times, and the late ones passed for slow. In a crowd, a cell is now urgent only if more than a whole cell's work is left in it.
