@@ -1,6 +1,7 @@
 package hypercube.gateway;
 
 import hypercube.gateway.internals.Engine;
+import hypercube.store.disk.VerifiedOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -43,8 +44,16 @@ public final class Disk {
         FileUtil.rename(of(target), source, target, Rename.NONE);
     }
 
+    public static VerifiedOutput create(Path file) throws IOException {
+        return new VerifiedOutput(of(file), file, of(file).create(file));
+    }
+
+    public static VerifiedOutput append(Path file) throws IOException {
+        return new VerifiedOutput(of(file), file, of(file).append(file));
+    }
+
     public static void write(Path file, byte[] bytes) throws IOException {
-        try (var out = of(file).create(file)) {
+        try (var out = create(file)) {
             out.write(bytes);
             out.hsync();
         }

@@ -99,16 +99,14 @@ final class Connections {
         }
     }
 
-    /** Closing it would not wake a thread that waits on it, and Java shuts down no socket that is still connecting. */
-    private static void sever(SocketChannel channel) throws IOException, ReflectiveOperationException {
-        if (channel.isConnectionPending()) {
-            var descriptor = MethodUtils.invokeMethod(channel, true, "getFD");
-            var shutdown =
-                    Class.forName("sun.nio.ch.Net").getDeclaredMethod("shutdown", FileDescriptor.class, int.class);
-            shutdown.setAccessible(true);
-            shutdown.invoke(null, descriptor, SHUT_RDWR);
-        } else {
-            channel.shutdownInput().shutdownOutput();
-        }
+    /**
+     * Behind Java's back. Closing it would not wake a thread that waits on it; Java shuts down no socket that is still
+     * connecting; and after its own shutdown a write throws the one exception that HDFS takes for a normal end.
+     */
+    private static void sever(SocketChannel channel) throws ReflectiveOperationException {
+        var descriptor = MethodUtils.invokeMethod(channel, true, "getFD");
+        var shutdown = Class.forName("sun.nio.ch.Net").getDeclaredMethod("shutdown", FileDescriptor.class, int.class);
+        shutdown.setAccessible(true);
+        shutdown.invoke(null, descriptor, SHUT_RDWR);
     }
 }

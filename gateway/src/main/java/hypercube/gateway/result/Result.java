@@ -80,7 +80,7 @@ public record Result(byte[] head, List<Path> parts, long rows) {
     }
 
     private static long write(StructType schema, Iterator<InternalRow> rows, Path file) throws IOException {
-        try (var out = Disk.of(file).create(file)) {
+        try (var out = Disk.create(file)) {
             long count = ParquetFile.write(schema, rows, out);
             out.hsync();
             return count;

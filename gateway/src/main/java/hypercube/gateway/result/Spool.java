@@ -61,7 +61,7 @@ public record Spool(Path root) {
             throw new CodedException(
                     ErrorCode.BAD_OPTION, "%s has %d bytes, so it cannot go on at %d.".formatted(name, length, offset));
         }
-        try (var out = offset == 0 ? disk.create(file) : disk.append(file)) {
+        try (var out = offset == 0 ? Disk.create(file) : Disk.append(file)) {
             out.write(bytes);
         }
         return disk.makeQualified(file);

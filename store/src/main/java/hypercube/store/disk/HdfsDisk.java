@@ -69,7 +69,7 @@ record HdfsDisk(Path root, Configuration hadoop) implements Disk {
     @Override
     public OutputStream create(String name) throws IOException {
         DistributedFileSystem hdfs = hdfs();
-        return hdfs.createNonRecursive(
+        var out = hdfs.createNonRecursive(
                 path(name),
                 FsPermission.getFileDefault(),
                 EnumSet.of(CreateFlag.CREATE, CreateFlag.OVERWRITE, CreateFlag.SYNC_BLOCK),
@@ -77,6 +77,7 @@ record HdfsDisk(Path root, Configuration hadoop) implements Disk {
                 hdfs.getDefaultReplication(root),
                 hdfs.getDefaultBlockSize(root),
                 null);
+        return new VerifiedOutput(hdfs, path(name), out);
     }
 
     @Override
