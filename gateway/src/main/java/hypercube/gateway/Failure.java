@@ -62,6 +62,10 @@ public record Failure(ErrorCode code, String message) {
         if (LOST_GATEWAY.matcher(text).find()) {
             return found(ErrorCode.GATEWAY_UNAVAILABLE, "The gateway does not answer: " + firstLine(cause));
         }
+        if (text.matches(
+                "(?s).*(stopped SparkContext|SparkContext (was shut down|has been shutdown)|Spark was stopped).*")) {
+            return found(ErrorCode.GATEWAY_UNAVAILABLE, "The gateway is stopping: " + firstLine(cause));
+        }
         if (cause instanceof AnalysisException analysis) {
             return found(ErrorCode.BAD_SQL, gist(analysis.getMessage()));
         }
