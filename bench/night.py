@@ -5,6 +5,7 @@ lacked a machine from the start.
 """
 
 import collections
+import itertools
 import json
 import statistics
 import sys
@@ -26,6 +27,7 @@ def add_options(parser):
     parser.add_argument("--warm-up", type=int, default=10, metavar="N", help="untimed queries first, on a cluster")
     parser.add_argument("--day-load", action="store_true", help="append the newest day first, and count its time")
     parser.add_argument("--loads-beside", action="store_true", help="keep loading transfers while the night runs")
+    parser.add_argument("--query-beside", metavar="PREFIX", help="keep asking this reference query, such as 11")
     parser.add_argument("--kill", nargs="+", choices=machine.VICTIMS, default=[], help="whose machine dies halfway")
     parser.add_argument("--no-calm", action="store_true", help="with --kill, leave out the nights without a kill")
     parser.add_argument("--unshared", action="store_true", help="also time the night with --no-share")
@@ -53,6 +55,8 @@ def measure(options, record):
         victim = options.kill[0] if options.kill else None
         main = ours[victim or "night"]
         record.figure(f"night of {options.queries} queries: {statistics.median(main.seconds):.1f} s")
+        if options.query_beside:
+            compare_waits(nights, record)
         if options.unshared:
             record.ratio("time / unshared", main.seconds, nights.time("unshared", "--no-share", victim=victim).seconds)
         if not options.no_pairwise:
@@ -76,6 +80,13 @@ def alternate(nights, options):
     return {kind: Timing(*zip(*timings)) for kind, timings in runs.items()}
 
 
+def compare_waits(nights, record):
+    beside = nights.waits
+    alone = [nights.ask() for _ in range(5)]
+    record.figure(f"a query beside it: {statistics.median(beside):.1f} s, at worst {max(beside):.1f} s of {len(beside)}")
+    record.ratio("that / the query alone", beside, alone)
+
+
 def compare_with_pairwise(nights, ours, victim, options, record):
     sample = options.pairwise_sample or options.queries
     tuning = [word for setting in options.pairwise_set for word in ("--set", setting)]
@@ -94,7 +105,8 @@ class Nights:
     def __init__(self, system, options, record):
         self.system, self.options, self.record = system, options, record
         data = engine.data_for(system, options)
-        system.load(data)
+        self.first_version = system.load(data)
+        self.waits, self.asked = [], itertools.count()
         self.transfers = f"{data}/transfers"
         if options.day_load or options.loads_beside:
             self.today = system.make_once(f"{data}-today", "query", f"SELECT * FROM transfers WHERE {TODAY}")
@@ -124,6 +136,7 @@ class Nights:
         loads, ended = [], threading.Event()
         with ThreadPoolExecutor() as beside:
             chores = [beside.submit(self._keep_loading, loads, ended)] if self.options.loads_beside else []
+            chores += [beside.submit(self._keep_asking, ended)] if self.options.query_beside else []
             chores += [beside.submit(strike_halfway, doomed, out, ended)] if doomed else []
             try:
                 night = self.system.finish(process)
@@ -138,12 +151,14 @@ class Nights:
         for file in folder.rglob("*.sql"):
             self.record.expect(out / file.relative_to(folder).with_suffix(""), file.read_text())
         rows = night["shuffled_rows"] + night["other_rows"]
+        physical = night["physical_rows"] + night["other_rows"]
         reruns = sum(query["attempts"] - 1 for query in night["queries"])
         overrun = max(run["shuffled_rows"] / max(run["estimated_rows"], 1) for run in runs_of(night))
         print(
             f"{name:16} {seconds:7.1f} s (load {load_seconds:.1f}, night.json {night['seconds']:.1f},",
             f"median {night['completion_seconds_median']:.1f}, p95 {night['completion_seconds_p95']:.1f});",
-            f"{rows / 1e6:,.1f} M rows, at most {overrun:.2f} x an estimate; {reruns} reruns; {len(loads)} loads beside",
+            f"{rows / 1e6:,.1f} M rows charged, {physical / 1e6:,.1f} M moved, at most {overrun:.2f} x an estimate;",
+            f"{reruns} reruns; {len(loads)} loads beside",
         )
         return seconds, rows
 
@@ -154,6 +169,18 @@ class Nights:
             with tempfile.TemporaryDirectory() as folder:
                 batch.write_batch(Path(folder, "batch"), queries, options.seed)
                 self.system.run("night", Path(folder, "batch"), "--out", Path(folder, "out"), *words)
+
+    def ask(self):
+        """The seconds that the analyst of --query-beside waits for one answer."""
+        file = next(engine.QUERIES.glob(f"{self.options.query_beside}*.sql"))
+        out = self.record.folder / f"asked-{next(self.asked)}"
+        report = self.system.run("query", file, "--version", self.first_version, "--out", out)
+        self.record.expect(out, file.read_text())
+        return report["seconds"][0]
+
+    def _keep_asking(self, ended):
+        while not ended.is_set():
+            self.waits.append(self.ask())
 
     def _keep_loading(self, loads, ended):
         """Each of these doubles the newest day's transfers, so a query that strayed from its version would be wrong."""
