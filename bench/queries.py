@@ -3,6 +3,7 @@
 Each query runs once more than --runs in one engine, and its first run, which warms the JVM, is not counted.
 """
 
+import json
 import statistics
 
 import engine
@@ -48,6 +49,7 @@ def compare_times(files, run, options, record):
         for name, timer in timers.items():
             seconds[name][file.stem] = timer(file)
         print(f"{file.stem:28}", *(f"{statistics.median(times[file.stem]):10.2f}" for times in seconds.values()))
+    (record.folder / "seconds.json").write_text(json.dumps(seconds))
     totals = {name: [sum(one_run) for one_run in zip(*times.values())] for name, times in seconds.items()}
     print(f"{'all':28}", *(f"{statistics.median(total):10.2f}" for total in totals.values()))
 
