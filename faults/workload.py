@@ -11,6 +11,15 @@ from pathlib import Path
 import duckdb
 
 QUERIES = {file.stem: file.read_text() for file in sorted((Path(__file__).parent / "queries").glob("*.sql"))}
+# Queries that differ only in a constant, which a night may join in one round.
+KIN = {
+    f"{name}-{number}": QUERIES[name].replace(constant, other)
+    for name, constant, others in (
+        ("listed", "0.6", ("0.5", "0.7", "0.9")),
+        ("banded", "1209600", ("432000", "864000", "1296000")),
+    )
+    for number, other in enumerate(others)
+}
 APPENDED = ("transfers", "accounts")
 REPLACED = ("watchlist", "limits")
 CIRCLE = 32
@@ -47,7 +56,7 @@ CONTENTS = """
 
 
 def sql(name):
-    return CONTENTS if name == "contents" else QUERIES[name]
+    return CONTENTS if name == "contents" else (QUERIES | KIN)[name]
 
 
 def file(folder, key, table):

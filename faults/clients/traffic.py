@@ -88,7 +88,7 @@ class Traffic:
     def _run_night(self, dice):
         name = f"night-{dice.getrandbits(32):08x}"
         queries = self.recorder.folder / "nights" / name
-        for place, query in enumerate(dice.sample(sorted(workload.QUERIES), 4)):
+        for place, query in enumerate(dice.sample(sorted(workload.QUERIES), 4) + sorted(workload.KIN)):
             (queries / f"analyst-{place % 2}").mkdir(parents=True, exist_ok=True)
             (queries / f"analyst-{place % 2}" / f"{query}.sql").write_text(workload.sql(query))
         deadline = time.time() + 2 * HANG_SECONDS
