@@ -220,7 +220,13 @@ class Story(unittest.TestCase):
 
     def test_a_query_may_fail_with_its_gateway(self):
         self.fail_by_losing(["m1:15002"])
+        self.requests["early"].client = "pyspark"
+        del self.requests["early"].reply["exit"]
         self.assertEqual(set(), self.broken())
+
+    def test_a_command_that_fails_with_its_gateway(self):
+        self.fail_by_losing(["m1:15002"])
+        self.assertBreaks("the_command_line_outlives_its_gateway")
 
     def test_a_query_that_another_gateways_machine_fails(self):
         self.fail_by_losing(["m3:15002"])

@@ -64,6 +64,15 @@ def losing_another_machine_than_its_gateway_fails_no_query(case):
             yield f"{label} met only {(met or faults)[-1]}: {why}"
 
 
+def the_command_line_outlives_its_gateway(case):
+    """A gateway whose disk is full is not lost: it fails the query, and says why."""
+    for query in case.history.of("query"):
+        if "exit" in query.reply and not query.complete:
+            faults = cluster_faults(case, query.began, query.ended)
+            if [fault.costs for fault in faults] == ["machine"] and faults[0].kind != "full_disk":
+                yield f"{query} met only {faults[0]}: {reason(query)}"
+
+
 def losing_one_machine_fails_no_night(case):
     for kind, label, why, faults in failures(case):
         if kind == "night" and len(faults) == 1 and faults[0].costs in ("worker", "machine"):
@@ -98,6 +107,7 @@ CHECKS = (
     nothing_fails_without_a_fault,
     losing_one_worker_fails_no_query,
     losing_another_machine_than_its_gateway_fails_no_query,
+    the_command_line_outlives_its_gateway,
     losing_one_machine_fails_no_night,
     failures_are_reported_as_documented,
     nothing_hangs,

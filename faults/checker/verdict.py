@@ -74,4 +74,10 @@ def print_coverage(histories):
     )
     ratios = [rows / estimate for history in histories for *_, rows, estimate in estimates.ledgers(history) if estimate]
     print(f"{alone} queries met the loss of one worker alone, and {spared} that of a coordinator other than their gateway")
+    shared = sum(
+        bool(run.get("shuffled_rows") and not run.get("physical_rows"))
+        for history in histories
+        for *_, run in estimates.night_runs(history)
+    )
+    print(f"{shared} of the nights' queries were served by a round that another led")
     print(f"shuffled rows were at most {max(ratios, default=0):.2f} times the estimate")
