@@ -69,8 +69,10 @@ def the_command_line_outlives_its_gateway(case):
     for query in case.history.of("query"):
         if "exit" in query.reply and not query.complete:
             faults = cluster_faults(case, query.began, query.ended)
-            if [fault.costs for fault in faults] == ["machine"] and faults[0].kind != "full_disk":
-                yield f"{query} met only {faults[0]}: {reason(query)}"
+            met = [fault for fault in faults if fault.healed >= query.began]
+            single = all(fault.costs != "more" for fault in faults)
+            if single and [fault.costs for fault in met] == ["machine"] and met[0].kind != "full_disk":
+                yield f"{query} met only {met[0]}: {reason(query)}"
 
 
 def losing_one_machine_fails_no_night(case):
