@@ -6,7 +6,7 @@ who had not read the engine, from the brief and the documents. It records what r
 ## Choices
 
 - **Record first, judge later.** The checker reads a folder, so one checker serves this machine and real ones, and its self-test can
-  hand it 28 bad histories. A version's contents are worked out from the clients' own files and the order of their keys.
+  hand it 31 bad histories. A version's contents are worked out from the clients' own files and the order of their keys.
 - **Power loss without a VM.** `kill -9` keeps the page cache, so it cannot show a missing sync. Each machine gets an ext4 image, which
   is shut down without flushing. A write that was never synced must be gone afterwards, or the fault is not counted.
 - **Blame.** "One lost worker fails no query" can be judged only for a query that met one fault. So a fault waits until the cluster has
@@ -14,6 +14,9 @@ who had not read the engine, from the brief and the documents. It records what r
 - **DuckDB runs the same SQL for each version read.** That is simple and slow: checking takes up to half as long as the run.
 
 ## What was run
+
+This is the first campaign. [The last check](last-check.md) struck 457 more faults, 125 of them on real machines, with 1,608 loads and 8,771 results.
+**It did lose an acknowledged load,** through a change that came later and is now mended.
 
 531 faults struck under load, 292 of them on real machines: 110 power losses and 126 partitions among those. 2,225 loads were acknowledged,
 388 nights completed, and 11,211 results were compared with DuckDB's. 1,967 queries met the loss of one worker alone, and none of them failed.
