@@ -91,6 +91,17 @@ was where the engine meets Spark, and was found by a query written by hand to hu
 The fuzzer's tables are too small for threads to race, and it draws only the SQL that its author thought of. A large
 count shows that the routing is right; it does not show that the extension is.
 
+## After the new kernel and families
+
+| Commit | Queries | Agreed | Undefined | Wrong answers | Other failures |
+|---|--:|--:|--:|--:|---|
+| `91376fc`, with `-Dfuzz.night=true` | 20,000 | 19,994 | 5 | 0 | 1: a [failed shared round](families.md) passed its estimate; fixed |
+| `ec5c0d7`, a sixth of them with `-Dfuzz.night=true` | 102,000 | 101,975 | 23 | 0 | 2: two rounds for one block |
+
+In the second run 17,849 answers were sifted from a shared round. Its two failures (seeds 50101803 and 50510802) gave the right
+answer. Spark's optimiser found that a condition was constant or had one side, made a bare product of the join, and pushed a `LIMIT`
+into it, which ends a block. The fuzzer allows that only for a product that was written as one. Neither was changed.
+
 ## Does it notice?
 
 Three bugs were planted in the core, one at a time:
