@@ -49,3 +49,16 @@ size, and the next thing to mend: `Index.rowBytes` overstates what indexes take,
 
 **Help that nobody needed.** Calm nights shuffled up to 1.30 times an estimate. Among other rounds, a round's cells begin at different
 times, and the late ones passed for slow. In a crowd, a cell is now urgent only if more than a whole cell's work is left in it.
+
+## 232 VMs
+
+The night was stopped after 1,140 s with 186 of 200 done ([figures](../docs/performance.md)). The workers were busy nearly throughout, and no
+query failed, so this is work and not waiting. None of the following is mended.
+
+| Seen | Cause | Next |
+|---|---|---|
+| The ring of five took 47,000 core-seconds, 14 times as many as for 3.6 times fewer rows | Pieces have a fixed size, so their number grows as the 2.5th power of the rows | Fewer bytes for a row; stream the first atom; drop rows that meet nothing before cutting pieces |
+| The ring of eight fell into batches | Probably as before: the plan counts one tile for a folded piece, which has one for each atom | Size pieces by their real tiles, and never plan on batches |
+| The family of 09 did not share | Its forecast, 16 million tuples, was over the gateway's room. From smaller runs we would expect 1 to 2 million | With many members, risk the round; or split the family |
+
+The wrong guess was that mending the cliff for four atoms had mended it for eight.

@@ -65,7 +65,8 @@ query ended with `SLACK_EXHAUSTED`, having shuffled 1.37 times its estimate. The
 killed worker was restarted, and its gateway seems to have held only three executors. The cause was not found. The brief's promises were kept, and our own was not.
 
 **Open: a status said `joining` without an estimate** (`dc75ee8`, seed 817), once. By reading, it is a race in the report and not rows that moved early:
-`Query.status` reads the estimate before the phase. [An earlier fix](faults.md) of this symptom was incomplete.
+`Query.status` reads the estimate before the phase. [An earlier fix](faults.md) of this symptom was incomplete. The two reads have since been
+swapped, and no independent run has met that commit.
 
 Slow or refused, but no violation:
 
