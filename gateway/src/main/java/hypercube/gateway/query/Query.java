@@ -128,14 +128,15 @@ public final class Query {
     public Status status() {
         State now = state;
         Watch running = watch;
+        // The phase first: the estimate is set before it turns to joining, so the two can then not disagree.
+        String phase = running != null && request.mayJoin() ? running.phase() : "preparing";
         Optional<Estimate> soFar = Optional.ofNullable(estimate);
         if (running == null) {
             return new Status(now, now.word(), now == State.COMPLETE ? 1 : 0, soFar);
         }
         return (running.hasRounds() ? Optional.<Steps.Step>empty() : steps.latest())
                 .map(step -> new Status(now, "step " + step.number(), step.fraction(), soFar))
-                .orElseGet(() ->
-                        new Status(now, request.mayJoin() ? running.phase() : "preparing", running.progress(), soFar));
+                .orElseGet(() -> new Status(now, phase, running.progress(), soFar));
     }
 
     public Report report() {
