@@ -97,6 +97,7 @@ count shows that the routing is right; it does not show that the extension is.
 |---|--:|--:|--:|--:|---|
 | `91376fc`, with `-Dfuzz.night=true` | 20,000 | 19,994 | 5 | 0 | 1: a [failed shared round](families.md) passed its estimate; fixed |
 | `ec5c0d7`, a sixth of them with `-Dfuzz.night=true` | 102,000 | 101,975 | 23 | 0 | 2: two rounds for one block |
+| `e8ec0c5` | 14,000 | 13,993 | 7 | 0 | None |
 
 In the second run 17,849 answers were sifted from a shared round. Its two failures (seeds 50101803 and 50510802) gave the right
 answer. Spark's optimiser found that a condition was constant or had one side, made a bare product of the join, and pushed a `LIMIT`
