@@ -38,7 +38,6 @@ public final class Holding implements AutoCloseable {
     private Map<List<Integer>, Unpacked> shared;
     private long sharedBytes;
     private long packedBytes;
-    private long blockCount;
     private int waits;
 
     public Holding(Manifest manifest, List<Cargo> cargo, Memory memory, Supplier<Path> scratchFile) {
@@ -83,7 +82,6 @@ public final class Holding implements AutoCloseable {
     }
 
     public synchronized void add(List<Block> blocks) {
-        blockCount += blocks.size();
         blocks.forEach(block -> tiles.computeIfAbsent(block.header().tile(), tile -> new ArrayList<>())
                 .add(block));
     }
@@ -102,9 +100,9 @@ public final class Holding implements AutoCloseable {
                         receive(cargo(manifest.readers()[i]).repack(some)).get(0);
                 blocks.removeAll(new HashSet<>(some));
                 blocks.add(joined);
-                blockCount -= BLOCKS_JOINED - 1;
             }
         }
+        long blockCount = tiles.values().stream().mapToLong(List::size).sum();
         long more = (spool == null ? manifest.bytes() : 0) + BLOCK_BYTES * blockCount - packedBytes;
         if (more < 0) {
             memory.release(-more);
