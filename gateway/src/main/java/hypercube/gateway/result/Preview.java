@@ -1,6 +1,7 @@
 package hypercube.gateway.result;
 
 import hypercube.gateway.internals.Job;
+import hypercube.spark.columns.PackedRows;
 import java.io.Serializable;
 import java.util.List;
 import java.util.stream.StreamSupport;

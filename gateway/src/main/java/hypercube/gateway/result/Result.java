@@ -5,6 +5,7 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
 import hypercube.gateway.Disk;
 import hypercube.gateway.internals.Job;
+import hypercube.spark.columns.PackedRows;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.ByteArrayOutputStream;

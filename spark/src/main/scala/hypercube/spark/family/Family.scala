@@ -6,6 +6,7 @@ import java.util.concurrent.locks.ReentrantLock
 import scala.collection.mutable
 
 import hypercube.core.report.SlackExhaustedException
+import hypercube.spark.columns.PackedRows
 import hypercube.spark.recognise.{Block, Outline, Totals}
 import hypercube.spark.round.{Audience, Tuning}
 import org.apache.commons.lang3.exception.ExceptionUtils
@@ -32,7 +33,7 @@ private final class Family {
   private def rounds: Int = synchronized(if (tries == 0) waiting.size else if (haul.isEmpty) waiting.size.min(1) else 0)
 
   private def serve(member: Outline, totals: Option[Totals], audience: Audience)(
-      join: Envelope => Haul): Option[Seq[Packed]] = {
+      join: Envelope => Haul): Option[Seq[PackedRows]] = {
     def sift(from: Haul) = from.sift(member, totals)
     joining.lockInterruptibly()
     val sifted =

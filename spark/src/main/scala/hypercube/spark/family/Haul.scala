@@ -5,20 +5,21 @@ import java.lang.ref.SoftReference
 import scala.util.Try
 import scala.util.control.NonFatal
 
-import hypercube.spark.columns.Generated
+import hypercube.spark.columns.{Generated, PackedRows}
 import hypercube.spark.recognise.{Outline, Totals}
 import hypercube.spark.round.{Audience, Draft, Progress, Round, Tuning}
 import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{And, BindReferences, Expression, Literal, UnsafeRow}
+import org.apache.spark.sql.catalyst.expressions.{And, BindReferences, Expression, Literal}
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.types.{StructField, StructType}
 
 /**
  * The tuples of an envelope. They are kept on the driver, where no lost worker can touch them, and for only as long
  * as it has memory to spare.
  */
-private final class Haul(envelope: Envelope, progress: Progress, tuples: Seq[Packed]) {
+private final class Haul(envelope: Envelope, progress: Progress, tuples: Seq[PackedRows]) {
   private val members = envelope.members.toSet
   private val kept = new SoftReference(tuples)
 
@@ -31,13 +32,13 @@ private final class Haul(envelope: Envelope, progress: Progress, tuples: Seq[Pac
   }
 
   /** The member's output, to be computed by whoever reads it. None if the haul does not, or no longer, hold it. */
-  def sift(member: Outline, totals: Option[Totals]): Option[Iterator[Packed]] =
+  def sift(member: Outline, totals: Option[Totals]): Option[Iterator[PackedRows]] =
     Option(kept.get).filter(_ => members(member)).map { all =>
       def bound(expression: Expression) = BindReferences.bindReference(expression, envelope.columns)
       val output = totals.fold(member.output)(_.ofOne(member.output)).map(bound)
       val wanted = Generated.predicate(bound(envelope.own(member).reduceOption(And).getOrElse(Literal(true))))
       val project = Generated.projection(output)
-      Packed.all(all.iterator.flatMap(_.rows).filter(wanted.eval).map(project(_)), output.size)
+      PackedRows.all(all.iterator.flatMap(_.rows).filter(wanted.eval).map(project), Haul.schemaOf(output))
     }
 }
 
@@ -76,7 +77,7 @@ private object Haul {
           throw failure
       }
     val tuples =
-      try gather(joined, envelope.columns.size, mostBytes)
+      try gather(joined, schemaOf(envelope.columns), mostBytes)
       catch { case NonFatal(failure) => throw new Lost(failure) }
     audience.moved(tuples.map(_.count.toLong).sum)
     new Haul(envelope, round.progress, tuples)
@@ -96,16 +97,16 @@ private object Haul {
     math.min(roomBytes(members), Grace * worthBytes).toLong
   }
 
-  private def gather(joined: RDD[InternalRow], fields: Int, mostBytes: Long): Seq[Packed] = {
+  private def gather(joined: RDD[InternalRow], schema: StructType, mostBytes: Long): Seq[PackedRows] = {
     val eachBytes = math.min(mostBytes, math.max(8L << 20, Grace * mostBytes / joined.getNumPartitions))
-    val tuples = new Array[Seq[Packed]](joined.getNumPartitions)
+    val tuples = new Array[Seq[PackedRows]](joined.getNumPartitions)
     var bytes = 0L
-    def accept(seat: Int, packed: Option[Seq[Packed]]): Unit = {
+    def accept(seat: Int, packed: Option[Seq[PackedRows]]): Unit = {
       bytes += packed.fold(mostBytes + 1)(_.map(_.bytes.length.toLong).sum)
       if (bytes > mostBytes) throw new NotWorthIt(f"the tuples take more than $mostBytes%,d bytes")
       tuples(seat) = packed.get
     }
-    joined.context.runJob(joined, pack(fields, eachBytes), tuples.indices, accept)
+    joined.context.runJob(joined, pack(schema, eachBytes), tuples.indices, accept)
     tuples.toSeq.flatten
   }
 
@@ -126,11 +127,15 @@ private object Haul {
       .find(_ > 0 || tuning.means.eager)
       .getOrElse(throw new NotWorthIt("the envelope would cost more than its members"))
 
+  private def schemaOf(values: Seq[Expression]) = StructType(values.map(value => StructField("", value.dataType)))
+
   /** None if the rows take more than `mostBytes`. */
-  private def pack(fields: Int, mostBytes: Long): (TaskContext, Iterator[InternalRow]) => Option[Seq[Packed]] =
+  private def pack(
+      schema: StructType,
+      mostBytes: Long): (TaskContext, Iterator[InternalRow]) => Option[Seq[PackedRows]] =
     (_, rows) => {
       var bytes = 0L
-      val packed = Packed.all(rows.map(_.asInstanceOf[UnsafeRow]), fields).tapEach(bytes += _.bytes.length)
+      val packed = PackedRows.all(rows, schema).tapEach(bytes += _.bytes.length)
       Some(packed.takeWhile(_ => bytes <= mostBytes).toList).filter(_ => bytes <= mostBytes)
     }
 }
