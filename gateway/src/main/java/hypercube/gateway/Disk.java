@@ -45,11 +45,11 @@ public final class Disk {
     }
 
     public static VerifiedOutput create(Path file) throws IOException {
-        return new VerifiedOutput(of(file), file, of(file).create(file));
+        return VerifiedOutput.of(of(file), file, of(file).create(file));
     }
 
     public static VerifiedOutput append(Path file) throws IOException {
-        return new VerifiedOutput(of(file), file, of(file).append(file));
+        return VerifiedOutput.of(of(file), file, of(file).append(file));
     }
 
     public static void write(Path file, byte[] bytes) throws IOException {

@@ -4,6 +4,7 @@ import hypercube.gateway.Setting;
 import hypercube.spark.HypercubeExtension;
 import hypercube.store.catalog.OneVersionExtension;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.disk.VerifiedHdfs;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -15,6 +16,7 @@ public final class DriverSettings {
     private static final Map<String, String> DEFAULTS = Map.ofEntries(
             Map.entry("spark.scheduler.mode", "FAIR"),
             Map.entry("spark.sql.session.timeZone", "UTC"),
+            Map.entry("spark.hadoop.fs.hdfs.impl", VerifiedHdfs.class.getName()),
             // A final aggregate is small, and must not wait for a slot on a machine that is joining another cell.
             Map.entry("spark.shuffle.reduceLocality.enabled", "false"),
             // A scan prefers a machine that has its file, and does not wait for one.

@@ -14,10 +14,14 @@ public final class VerifiedOutput extends FSDataOutputStream {
     private final Path file;
     private boolean verified;
 
-    public VerifiedOutput(FileSystem disk, Path file, FSDataOutputStream out) {
+    VerifiedOutput(FileSystem disk, Path file, FSDataOutputStream out) {
         super(out, null, out.getPos());
         this.disk = disk;
         this.file = file;
+    }
+
+    public static VerifiedOutput of(FileSystem disk, Path file, FSDataOutputStream out) {
+        return out instanceof VerifiedOutput already ? already : new VerifiedOutput(disk, file, out);
     }
 
     @Override

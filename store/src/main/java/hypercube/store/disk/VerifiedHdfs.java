@@ -1,0 +1,30 @@
+package hypercube.store.disk;
+
+import java.io.IOException;
+import java.util.EnumSet;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.fs.Options.ChecksumOpt;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.util.Progressable;
+
+/** HDFS for writers that are not ours, such as Spark's: each file that they create is a {@link VerifiedOutput}. */
+public final class VerifiedHdfs extends DistributedFileSystem {
+    /** The shorter forms of {@code create} all end here. */
+    @Override
+    public FSDataOutputStream create(
+            Path file,
+            FsPermission permission,
+            EnumSet<CreateFlag> flags,
+            int bufferBytes,
+            short copies,
+            long blockBytes,
+            Progressable progress,
+            ChecksumOpt checksums)
+            throws IOException {
+        var out = super.create(file, permission, flags, bufferBytes, copies, blockBytes, progress, checksums);
+        return new VerifiedOutput(this, file, out);
+    }
+}
