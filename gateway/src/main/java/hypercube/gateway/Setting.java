@@ -26,6 +26,10 @@ public enum Setting {
     TLS_KEY("gateway.tls.key", "", "A PEM file with the certificate's key, in PKCS #8."),
     ADMIN_TOKEN_FILE("gateway.adminTokenFile", "", "A file with the token of `admin`, the first operator."),
     AUDIT_FILE("gateway.auditFile", "", "Where the audit log is appended. Unless set, none is kept."),
+    CALLERS_FOLDER(
+            "gateway.callersFolder",
+            "",
+            "A local folder for the clients' addresses, so that they can be told after a power loss. Unless set, none is."),
     QUERIES("gateway.queries", "64", "How many queries a gateway runs at once. Others wait their turn."),
     ANALYST_QUERIES(
             "gateway.analyst.queries",

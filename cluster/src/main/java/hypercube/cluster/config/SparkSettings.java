@@ -89,6 +89,9 @@ public final class SparkSettings {
                 .set(
                         "spark.hypercube.gateway.auditFile",
                         site.folders().of(Role.GATEWAY).resolve("audit.jsonl"))
+                .set(
+                        "spark.hypercube.gateway.callersFolder",
+                        site.folders().of(Role.GATEWAY).resolve("callers"))
                 .set("spark.hypercube.gateway.secure", layout.secrets().isPresent());
         layout.secrets()
                 .ifPresent(secrets -> settings.set("spark.hypercube.gateway.tls.certificate", secrets.certificate())

@@ -1,11 +1,14 @@
 package hypercube.gateway.server;
 
 import hypercube.gateway.Setting;
+import hypercube.gateway.callers.Callers;
 import hypercube.gateway.internals.ConnectService;
 import hypercube.gateway.query.Desk;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
@@ -21,15 +24,20 @@ final class ConnectServer {
 
     static Server start(SparkContext spark, Desk desk) throws IOException {
         SparkConf conf = desk.conf();
-        var server = NettyServerBuilder.forAddress(
-                        new InetSocketAddress(Setting.HOST.text(conf), Setting.PORT.count(conf)))
+        var address = new InetSocketAddress(Setting.HOST.text(conf), Setting.PORT.count(conf));
+        var server = NettyServerBuilder.forAddress(address)
                 .maxInboundMessageSize(MAX_REQUEST_BYTES)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
                 .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
-                .addService(ConnectService.start(spark))
-                .intercept(new Door(desk));
+                .addService(ConnectService.start(spark));
+        Setting.CALLERS_FOLDER.find(conf).ifPresent(folder -> {
+            var copy = Desk.folder(conf, "callers/" + Setting.NAME.text(conf));
+            new Callers(address, Path.of(folder), copy, Duration.ofSeconds(PING_SECONDS)).watch(server);
+        });
+        // The last to be added is the first to be passed, so strangers are never noted.
+        server.intercept(new Door(desk));
         if (desk.users().isPresent()) {
             server.useTransportSecurity(
                     new File(Setting.TLS_CERTIFICATE.text(conf)), new File(Setting.TLS_KEY.text(conf)));
