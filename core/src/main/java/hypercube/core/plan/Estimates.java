@@ -60,7 +60,7 @@ public final class Estimates {
         }
         long reserve = announced - Arrays.stream(cellRows).sum();
         if (reserve > 0) {
-            notes.add("One executor will hold over half of the rows, so the estimate has %,d in reserve for losing it."
+            notes.add("Losing one executor may cost over half of the rows, so the estimate has %,d in reserve."
                     .formatted(reserve));
         }
         return estimate(announced, plan.shares(), copies, cellRows, notes);

@@ -16,9 +16,10 @@ final class Dealer {
     private final Pace pace;
     private final Events events;
     private final Spread spread;
-    private final Heir heir;
+    private final Roster roster;
+    private final Homes homes;
 
-    Dealer(Placement.Cluster cluster, Slack slack, Pace pace, Events events) {
+    Dealer(Placement.Cluster cluster, Slack slack, Roster roster, Pace pace, Events events) {
         this.cluster = cluster;
         this.slack = slack;
         this.ledger = slack.ledger();
@@ -26,8 +27,9 @@ final class Dealer {
         this.seats = slack.seats();
         this.pace = pace;
         this.events = events;
-        this.spread = new Spread(cluster, slack);
-        this.heir = new Heir(cluster, slack);
+        this.roster = roster;
+        this.spread = new Spread(cluster, slack, roster);
+        this.homes = new Homes(cluster, slack, roster);
     }
 
     /** For the owner of an open seat: a slice whose tiles are here, else one that nobody attends, else help, else the end. */
@@ -37,20 +39,21 @@ final class Dealer {
         if (own != null && held.contains(own.id) && !own.waiting.isEmpty()) {
             return take(worker, own, held);
         }
-        if (heir.needsSeatOf(worker) && seats.mayDecline(worker, Heir.PATIENCE_MILLIS)) {
+        if (homes.needSeatOf(worker) && seats.mayDecline(worker)) {
             return seats.decline(worker);
         }
         cutLastWave(worker);
-        Optional<Lot> unattended = lots.unattended().stream().findFirst();
+        boolean unattended = !lots.unattended().isEmpty();
         for (int id : held) {
             if (!lots.get(id).waiting.isEmpty()) {
-                boolean declines = unattended.isPresent()
+                boolean declines = unattended
+                        && lots.get(id).workers > 0
                         && spread.needsSeatElsewhere(worker)
-                        && seats.mayDecline(worker, Spread.PATIENCE_MILLIS);
+                        && seats.mayDecline(worker);
                 return declines ? seats.decline(worker) : take(worker, lots.get(id), held);
             }
         }
-        return unattended.isPresent() ? attend(worker, unattended.get(), held) : helpOrEnd(worker, held);
+        return unattended ? attend(worker, held) : helpOrEnd(worker, held);
     }
 
     /** For an attempt at a sealed seat: the next of the same slices. */
@@ -63,23 +66,18 @@ final class Dealer {
         }
         Taken next = seat.sealed.get(worker.taken.size());
         Lot lot = next.lot();
-        boolean orphaned = !askedAgain && !cluster.executors().contains(seat.sealer.executor());
-        if (orphaned && heir.isNeeded() && !heir.accepts(worker) && seats.mayDecline(worker, Heir.PATIENCE_MILLIS)) {
+        if (!askedAgain
+                && worker.taken.isEmpty()
+                && homes.isElsewhere(seat, worker, held)
+                && seats.mayDecline(worker)) {
             return seats.decline(worker);
         }
         if (!held.contains(lot.id)) {
-            boolean keptElsewhere =
-                    !orphaned && lot.keeper != null && cluster.executors().contains(lot.keeper);
             if (askedAgain) {
                 ledger.allow(lot.manifest);
-            } else if (keptElsewhere
-                    && 2 * lot.rows() > slack.rows()
-                    && seats.mayDecline(worker, Spread.PATIENCE_MILLIS)) {
-                return seats.decline(worker);
             } else {
-                lot.keeper = worker.executor();
                 events.note("Executor %s joins part of cell %d again, since its output was lost"
-                        .formatted(lot.keeper, lot.cell));
+                        .formatted(worker.executor(), lot.cell));
             }
         }
         return grant(worker, next, held, !askedAgain);
@@ -102,17 +100,20 @@ final class Dealer {
                 && cluster.hasSlotsToSpare()) {
             Lot lot = lots.unattended().iterator().next();
             if (!lot.fetched) {
-                cut(lot, slack.forCuttingLastWave());
+                long affordable = slack.forCuttingLastWave();
+                cut(lot, roster.hasLost() ? affordable : Math.min(affordable, slack.spare()));
             }
         }
     }
 
-    private Answer attend(Worker worker, Lot lot, Set<Integer> held) {
-        boolean inherited = heir.inherits(lot);
-        if (inherited
-                ? !heir.accepts(worker)
-                : spread.needsLotElsewhere(lot, worker) || spread.needsSeatElsewhere(worker)) {
-            if (seats.mayDecline(worker, inherited ? Heir.PATIENCE_MILLIS : Spread.PATIENCE_MILLIS)) {
+    private Answer attend(Worker worker, Set<Integer> held) {
+        Optional<Lot> free = lots.unattended().stream()
+                .filter(lot -> !homes.isElsewhere(lot, worker))
+                .findFirst();
+        Lot lot = free.orElse(lots.unattended().iterator().next());
+        boolean bound = homes.isHere(lot, worker);
+        if (free.isEmpty() || !bound && (spread.needsLotElsewhere(lot, worker) || spread.needsSeatElsewhere(worker))) {
+            if (seats.mayDecline(worker)) {
                 return seats.decline(worker);
             }
             if (!worker.taken.isEmpty() && seats.unsealed() > 1) {
@@ -133,11 +134,16 @@ final class Dealer {
     }
 
     private Answer take(Worker worker, Lot lot, Set<Integer> held) {
-        Answer answer = grant(worker, new Taken(lot, lot.waiting.peek()), held, lot.fetched && heir.hosts(worker));
+        boolean keep = lot.fetched && homes.isHeir(worker) || cluster.outlivesAnExecutor() && slack.isWorthKeeping(lot);
+        Answer answer = grant(worker, new Taken(lot, lot.waiting.peek()), held, keep);
         if (answer instanceof Answer.Work) {
             lot.waiting.remove();
-            lot.keeper = null;
-            lot.startedMillis = lot.workers++ == 0 ? cluster.millis() : lot.startedMillis;
+            lot.workers++;
+            lot.dealtMillis = cluster.millis();
+            if (lot.first == null || !seats.workers().containsKey(lot.first.attempt)) {
+                lot.first = worker;
+                lot.startedMillis = lot.dealtMillis;
+            }
             worker.lot = lot;
             lots.review(lot);
         }
@@ -155,7 +161,13 @@ final class Dealer {
         if (fetches) {
             ledger.charge(worker.executor(), lot.rows(), lot.manifest.bytes());
         }
+        if (keep) {
+            lot.keepers.add(worker.executor());
+        } else {
+            lot.keepers.remove(worker.executor());
+        }
         lot.fetched = true;
+        worker.arrivingRows = fetches ? lot.rows() : 0;
         seats.employ(worker, next);
         return new Answer.Work(next.slice(), lot.id, fetches ? lot.manifest : null, keep);
     }

@@ -2,6 +2,7 @@ package hypercube.core.round;
 
 import hypercube.core.shuffle.Manifest;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -9,6 +10,9 @@ import java.util.Set;
 final class Ledger {
     private static final double PROMISE = 1.5;
 
+    private final long plannedRows;
+    private final long unavoidableExposure;
+    private final double breakableShare;
     private final long estimate;
     private final Map<String, Long> byExecutor = new HashMap<>();
     private long limit;
@@ -16,11 +20,15 @@ final class Ledger {
     private long bytes;
 
     /**
-     * The estimate is the planned rows, unless one executor must hold over half of them. Then it includes a reserve, so
-     * that the promise also covers losing that executor.
+     * The estimate is the planned rows, unless losing one executor may cost over half of them. Then it includes a
+     * reserve, so that the promise also covers that loss.
      */
-    Ledger(long plannedRows, long unavoidableExposure) {
-        this.estimate = Math.max(plannedRows, (long) Math.ceil((plannedRows + unavoidableExposure) / PROMISE));
+    Ledger(long plannedRows, long unavoidableExposure, double breakableShare) {
+        this.plannedRows = plannedRows;
+        this.unavoidableExposure = unavoidableExposure;
+        this.breakableShare = breakableShare;
+        long withLoss = plannedRows + costOfLosing(unavoidableExposure, plannedRows);
+        this.estimate = Math.max(plannedRows, (long) Math.ceil(withLoss / PROMISE));
         this.limit = (long) (PROMISE * estimate);
     }
 
@@ -41,7 +49,7 @@ final class Ledger {
         return limit - rows;
     }
 
-    /** What losing an executor would cost. */
+    /** What an executor has fetched. */
     long exposure(String executor) {
         return byExecutor.getOrDefault(executor, 0L);
     }
@@ -53,6 +61,16 @@ final class Ledger {
 
     long largestExposure() {
         return byExecutor.values().stream().mapToLong(some -> some).max().orElse(0);
+    }
+
+    /** What one executor has, or may come to have. */
+    long mostAtStake() {
+        return Math.max(unavoidableExposure, largestExposure());
+    }
+
+    /** An executor's own lots, and its part of the others' fetches among those {@code yetToArrive}. */
+    long costOfLosing(long exposure, long yetToArrive) {
+        return exposure + (long) (breakableShare * Math.max(0, Math.min(plannedRows - exposure, yetToArrive)));
     }
 
     void charge(String executor, long moreRows, long moreBytes) {
@@ -69,7 +87,12 @@ final class Ledger {
         limit += again.rows();
     }
 
-    void forget(String executor) {
-        byExecutor.remove(executor);
+    /** Forgets what the others have fetched, and returns them. */
+    List<String> retain(Set<String> living) {
+        List<String> lost = exposed().stream()
+                .filter(executor -> !living.contains(executor))
+                .toList();
+        lost.forEach(byExecutor::remove);
+        return lost;
     }
 }

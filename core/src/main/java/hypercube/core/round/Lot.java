@@ -4,6 +4,8 @@ import hypercube.core.shuffle.Manifest;
 import hypercube.core.shuffle.Slice;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Tiles that are fetched together, and the slices that wait to use them: a cell, or after a loss a part of one. */
 final class Lot {
@@ -14,13 +16,19 @@ final class Lot {
 
     /** Attempts that are in one of its slices now. They take all that wait before they turn elsewhere. */
     int workers;
-    /** An executor that holds its tiles although no attempt works there, or null. */
-    String keeper;
+    /** Executors that hold its tiles even when no attempt works there. Some may have been lost since. */
+    final Set<String> keepers = new TreeSet<>();
+
+    /** The attempt that began it, or took over from that one. */
+    Worker first;
 
     /** Whether it was ever granted, so that fetching it draws on the slack. */
     boolean fetched;
 
     long startedMillis;
+    /** When a slice of it was last given out. */
+    long dealtMillis;
+
     /** Of the slices that did not have to fetch. */
     long sliceMillis;
 

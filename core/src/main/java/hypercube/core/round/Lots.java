@@ -7,14 +7,12 @@ import hypercube.core.shuffle.Manifest;
 import hypercube.core.shuffle.Slice;
 import hypercube.core.shuffle.TileTotals;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -69,11 +67,16 @@ final class Lots {
         return all.stream().mapToInt(lot -> lot.waiting.size()).sum();
     }
 
-    /** The most rows that one of so many executors gets, if the lots are dealt out as evenly as they can be. */
+    /** The most rows that one of so many executors need get, however the lots before each were dealt. */
     long largestShare(int executors) {
-        var shares = new PriorityQueue<>(Collections.nCopies(executors, 0L));
-        unattended.forEach(lot -> shares.add(shares.remove() + lot.rows()));
-        return Collections.max(shares);
+        long largest = 0;
+        long dealt = 0;
+        int count = 0;
+        for (Lot lot : unattended) {
+            largest = Math.max(largest, lot.rows() + (count++ < executors ? 0 : dealt / executors));
+            dealt += lot.rows();
+        }
+        return largest;
     }
 
     Set<Lot> unattended() {
@@ -100,8 +103,8 @@ final class Lots {
     }
 
     /**
-     * Replaces an unattended lot by smaller ones that each fetch a part of its tiles, and together at most
-     * {@code extraRows} beyond it. Returns how many there are now.
+     * Moves a lot's waiting slices to smaller lots that each fetch a part of its tiles, and together at most
+     * {@code extraRows} beyond what is owed. Whoever works in it keeps one part. Returns how many parts there are.
      *
      * <p>The finer the cut, the more often a tile is fetched. If a lot for each piece is too dear, neighbouring pieces
      * stay together, in two lots for each of the {@code takers} or as many as can be afforded.
@@ -111,13 +114,18 @@ final class Lots {
         List<Cell> inOrder = List.copyOf(pieces.keySet());
         for (int count = inOrder.size(); count > 1; count = count > 2 * takers ? 2 * takers : count / 2) {
             List<List<Cell>> groups = divide(inOrder, count);
+            int staying = lot.workers > 0 ? 1 : 0;
             long rows = groups.stream()
+                    .skip(staying)
                     .mapToLong(group -> totals.rows().sum(union(group).tiles()))
                     .sum();
-            if (rows - lot.rows() <= extraRows) {
+            if (rows - (staying > 0 ? 0 : lot.rows()) <= extraRows) {
                 lot.waiting.clear();
+                for (int at = 0; at < count; at++) {
+                    List<Cell> group = groups.get(at);
+                    fill(at < staying ? lot : add(lot.cell, union(group)), group, pieces);
+                }
                 review(lot);
-                groups.forEach(group -> addPart(lot.cell, group, pieces));
                 return count;
             }
         }
@@ -135,10 +143,10 @@ final class Lots {
         return pieces;
     }
 
-    private void addPart(int index, List<Cell> group, Map<Cell, List<Parts>> waiting) {
-        Lot part = add(index, union(group));
+    private void fill(Lot part, List<Cell> group, Map<Cell, List<Parts>> waiting) {
+        boolean piecewise = group.size() > 1 || part.fetched;
         for (Cell piece : group) {
-            waiting.get(piece).forEach(parts -> part.waiting.add(new Slice(piece, parts, group.size() > 1)));
+            waiting.get(piece).forEach(parts -> part.waiting.add(new Slice(piece, parts, piecewise)));
         }
         review(part);
     }

@@ -16,7 +16,6 @@ final class Pace {
     private int finishedSlices;
     private long usualFetchMillis;
     private long longestLotMillis;
-    private long longestCellMillis;
     private long startedMillis;
 
     Pace(Placement.Cluster cluster, Slack slack) {
@@ -48,9 +47,8 @@ final class Pace {
         long millis = cluster.millis() - worker.sinceMillis;
         cellMillis[lot.cell] += millis;
         finishedSlices++;
-        if (lot.waiting.isEmpty()) {
+        if (lot.waiting.isEmpty() && lot.workers == 0) {
             longestLotMillis = Math.max(longestLotMillis, cluster.millis() - lot.startedMillis + 1);
-            longestCellMillis = Math.max(longestCellMillis, cellMillis[lot.cell]);
         }
         if (worker.fetching) {
             usualFetchMillis = usualFetchMillis == 0 ? millis + 1 : (7 * usualFetchMillis + millis) / 8 + 1;
@@ -63,27 +61,32 @@ final class Pace {
     /** The lot that is furthest behind, if help from that executor would pay and leaves enough for a loss. */
     Optional<Lot> neediest(String executor) {
         long affordable = slack.forHelpFrom(executor);
+        long spare = slack.spare();
         return slack.lots().attended().stream()
-                .filter(lot -> lot.rows() <= affordable && (lot.rows() <= slack.spare() || isUrgent(lot)))
+                .filter(lot -> lot.rows() <= affordable && (lot.rows() <= spare || isUrgent(lot)))
                 .filter(lot -> millisLeft(lot) > Math.max(WORTH_HELPING_MILLIS, 2 * usualFetchMillis))
                 .max(Comparator.comparingLong(this::millisLeft))
                 .filter(lot -> lot.rows() <= slack.afterOrphans());
     }
 
     /**
-     * Being long is not enough: most work must be done, and the lot far slower than any that has ended. Among other
-     * queries, cells also begin late and a helper has better to do, so more than a whole cell's work must be left.
+     * Whether help may cost more than is spare. Being long is not enough, since cells and processors differ. The host
+     * must know that the lot's executor crawls; or the round must have been alone, with most of its work done, and the
+     * lot far slower than any that has ended.
      */
     private boolean isUrgent(Lot lot) {
-        return progress() > MOSTLY_DONE
-                && longestLotMillis > 0
-                && millisLeft(lot) > Math.max(URGENT_MILLIS, 2 * longestLotMillis)
-                && (cluster.hasSlotsToSpare() || millisLeft(lot) * lot.workers > longestCellMillis);
+        return millisLeft(lot) > URGENT_MILLIS
+                && (cluster.crawls(lot.first.executor())
+                        || !cluster.hasHadCompany()
+                                && progress() > MOSTLY_DONE
+                                && longestLotMillis > 0
+                                && millisLeft(lot) > 2 * longestLotMillis);
     }
 
     private long millisLeft(Lot lot) {
-        long overdue = cluster.millis() - lot.startedMillis - 2 * usualFetchMillis;
-        long each = lot.timedSlices > 0 ? lot.sliceMillis / lot.timedSlices : usualFetchMillis > 0 ? overdue : 0;
+        long overdue = cluster.millis() - lot.dealtMillis - 2 * usualFetchMillis;
+        long usual = lot.timedSlices > 0 ? lot.sliceMillis / lot.timedSlices : 0;
+        long each = usualFetchMillis > 0 ? Math.max(usual, overdue) : usual;
         return each * lot.waiting.size() / lot.workers;
     }
 }

@@ -5,6 +5,7 @@ import hypercube.core.report.BlockReport;
 import hypercube.core.shuffle.TileTotals;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +44,12 @@ public final class Placement {
 
         /** Whether idle tasks may keep their slots, to be at hand for a loss. */
         boolean hasSlotsToSpare();
+
+        /** Whether another round has run beside this one. */
+        boolean hasHadCompany();
+
+        /** Whether the executor has been far slower than the others at work that is the same for all. */
+        boolean crawls(String executor);
     }
 
     private final Cluster cluster;
@@ -50,6 +57,7 @@ public final class Placement {
     private final Ledger ledger;
     private final Seats seats;
     private final Slack slack;
+    private final Roster roster;
     private final Pace pace;
     private final Events events;
     private final Dealer dealer;
@@ -62,16 +70,23 @@ public final class Placement {
 
     private long reapedMillis;
 
-    /** @param slots how many tasks could usefully run at once */
-    public Placement(Plan plan, TileTotals totals, int slicesPerCell, int slots, Cluster cluster) {
+    public Placement(Plan plan, TileTotals totals, Terms terms, Cluster cluster) {
+        int executors = cluster.executors().size();
+        int slots = Math.max(terms.slots(), Spread.fewestSeats(executors));
         this.cluster = cluster;
-        this.lots = new Lots(plan, totals, slicesPerCell);
-        this.ledger = new Ledger(lots.owedRows(), Spread.unavoidableExposure(cluster, lots));
+        this.roster = new Roster(cluster, terms.machines());
+        this.lots = new Lots(plan, totals, terms.slicesPerCell());
         this.seats = new Seats(Math.max(1, Math.min(slots, lots.slices())), cluster);
+        this.ledger = cluster.outlivesAnExecutor()
+                ? new Ledger(
+                        lots.owedRows(),
+                        Spread.unavoidableExposure(lots, executors, seats.size()),
+                        terms.breakableShare())
+                : new Ledger(lots.owedRows(), 0, 0);
         this.slack = new Slack(ledger, lots, seats);
         this.pace = new Pace(cluster, slack);
         this.events = new Events(cluster);
-        this.dealer = new Dealer(cluster, slack, pace, events);
+        this.dealer = new Dealer(cluster, slack, roster, pace, events);
     }
 
     public int seats() {
@@ -150,7 +165,7 @@ public final class Placement {
         Worker worker = seats.workers().get(attempt);
         if (worker != null) {
             if (worker.lot != null) {
-                worker.lot.keeper = attempt.executor();
+                worker.lot.keepers.add(attempt.executor());
             }
             giveBack(List.of(worker));
         }
@@ -177,6 +192,7 @@ public final class Placement {
     }
 
     private void finishSlice(Worker worker) {
+        worker.arrivingRows = 0;
         Lot lot = leave(worker);
         if (lot != null) {
             pace.finished(worker, lot);
@@ -196,10 +212,10 @@ public final class Placement {
     private void reap() {
         reapedMillis = cluster.millis();
         List<Worker> dead = seats.dead();
-        dead.stream().map(Worker::executor).distinct().forEach(executor -> {
-            ledger.forget(executor);
-            note("Executor %s is lost, and its slices wait for others".formatted(executor));
-        });
+        Set<String> executors = cluster.executors();
+        roster.review(executors);
+        ledger.retain(executors)
+                .forEach(executor -> note("Executor %s is lost, and its slices wait for others".formatted(executor)));
         giveBack(dead);
     }
 
@@ -208,7 +224,11 @@ public final class Placement {
         Set<Lot> orphans = new LinkedHashSet<>();
         dead.forEach(worker -> orphans.addAll(revoke(worker)));
         for (Lot lot : orphans) {
-            if (lot.workers == 0 && lot.keeper == null && seats.workers().size() > 1) {
+            // A helper that had come to the lot would otherwise be left with all of it.
+            boolean deserted = lot.workers == 0 || dead.contains(lot.first);
+            if (deserted
+                    && Collections.disjoint(lot.keepers, cluster.executors())
+                    && seats.workers().size() > 1) {
                 dealer.cut(lot, slack.forCuttingLostLot());
             }
         }

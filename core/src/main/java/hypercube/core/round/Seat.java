@@ -1,6 +1,7 @@
 package hypercube.core.round;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One partition of the join's output. Once it is sealed, every attempt at it gives the same slices. */
 final class Seat {
@@ -15,6 +16,11 @@ final class Seat {
 
     /** When its attempts began to decline, or 0. */
     long decliningMillis;
+
+    /** Those of a sealed seat. */
+    Stream<Lot> lots() {
+        return sealed.stream().map(Taken::lot).distinct();
+    }
 
     boolean isFresh() {
         return sealed == null && (owner == null || owner.taken.isEmpty());

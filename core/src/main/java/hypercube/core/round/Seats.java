@@ -9,6 +9,9 @@ import java.util.Set;
 
 /** A round's seats, the attempts that sit in them, and how long those may refuse to work where they have landed. */
 final class Seats {
+    /** Waiting for the right executor costs time, and giving in may cost the query. Only a deadlock is worse. */
+    private static final long PATIENCE_MILLIS = 600_000;
+
     private final Placement.Cluster cluster;
     private final Seat[] seats;
     private final Map<Attempt, Worker> workers = new HashMap<>();
@@ -67,6 +70,13 @@ final class Seats {
                 .sum();
     }
 
+    /** Of the lots whose fetch may not have ended. */
+    long arrivingRows() {
+        return workers.values().stream()
+                .mapToLong(worker -> worker.arrivingRows)
+                .sum();
+    }
+
     void employ(Worker worker, Taken next) {
         of(worker.attempt).decliningMillis = 0;
         worker.fetching = worker.lastLot() != next.lot();
@@ -75,14 +85,14 @@ final class Seats {
         employed.add(worker.attempt.task());
     }
 
-    /** Declining waits for a slot on the right executor, which is worth some time and not all. */
-    boolean mayDecline(Worker worker, long patienceMillis) {
+    /** Declining waits for a slot on the right executor. */
+    boolean mayDecline(Worker worker) {
         if (employed.contains(worker.attempt.task())) {
             return false;
         }
         Seat seat = of(worker.attempt);
         seat.decliningMillis = seat.decliningMillis == 0 ? cluster.millis() : seat.decliningMillis;
-        return cluster.millis() - seat.decliningMillis < patienceMillis;
+        return cluster.millis() - seat.decliningMillis < PATIENCE_MILLIS;
     }
 
     Answer decline(Worker worker) {
@@ -93,11 +103,7 @@ final class Seats {
     Answer seal(Worker worker) {
         Seat seat = of(worker.attempt);
         seat.sealed = worker.taken;
-        seat.sealedRows = worker.taken.stream()
-                .map(Taken::lot)
-                .distinct()
-                .mapToLong(Lot::rows)
-                .sum();
+        seat.sealedRows = seat.lots().mapToLong(Lot::rows).sum();
         seat.sealer = worker.attempt;
         unsealed--;
         dismiss(worker);

@@ -5,6 +5,12 @@ record Slack(Ledger ledger, Lots lots, Seats seats) {
     /** What speed alone may add to the estimate. */
     private static final double SPARE = 0.08;
 
+    /** One machine that is cut off can cost this many executors' outputs: its own twice, and one that it accuses. */
+    private static final int OUTPUTS_IN_DOUBT = 3;
+
+    /** Bounds the cells that are kept, and so the disk that they take. */
+    private static final int MOST_KEPT = 16;
+
     /** What may be fetched beyond what is already owed. */
     long rows() {
         return ledger.left() - lots.owedRows();
@@ -17,28 +23,43 @@ record Slack(Ledger ledger, Lots lots, Seats seats) {
 
     /** What may yet be fetched for speed alone. */
     long spare() {
-        return (long) ((1 + SPARE) * ledger.estimate()) - ledger.rows();
+        return (long) ((1 + SPARE) * ledger.estimate()) - ledger.rows() - lots.owedRows();
     }
 
     long forCuttingLastWave() {
-        return Math.min(spare() - lots.owedRows(), afterOrphans() - ledger.largestExposure());
+        return afterOrphans() - costOfLosing(ledger.largestExposure());
     }
 
     long forCuttingLostLot() {
-        return afterOrphans() - ledger.largestExposure() / 2;
+        return afterOrphans() - Math.max(ledger.largestExposure() / 2, costOfLosing(0));
     }
 
     /** Losing any executor must stay covered, and so must losing the helper with what it is about to fetch. */
     long forHelpFrom(String executor) {
-        return Math.min(rows() - ledger.largestExposure(), (rows() - ledger.exposure(executor)) / 2);
+        return Math.min(
+                rows() - costOfLosing(ledger.largestExposure()),
+                (rows() - costOfLosing(ledger.exposure(executor))) / 2);
     }
 
     /** Whether the executor could still be lost after fetching the lot. */
     boolean covers(String executor, Lot lot) {
-        return ledger.exposure(executor) + lot.rows() <= rows();
+        return costOfLosing(ledger.exposure(executor) + lot.rows()) <= rows();
     }
 
     boolean coversAnyLoss() {
-        return ledger.largestExposure() <= rows();
+        return costOfLosing(ledger.largestExposure()) <= afterOrphans();
+    }
+
+    /**
+     * Whether its executor should hold on to the lot until the query ends. The host may ask for a living executor's
+     * output again, on the word of one that could not reach it, and that must then cost no row.
+     */
+    boolean isWorthKeeping(Lot lot) {
+        return MOST_KEPT * lots.cellRows()[lot.cell] > ledger.estimate()
+                && OUTPUTS_IN_DOUBT * ledger.mostAtStake() > rows();
+    }
+
+    private long costOfLosing(long exposure) {
+        return ledger.costOfLosing(exposure, lots.owedRows() + seats.arrivingRows());
     }
 }

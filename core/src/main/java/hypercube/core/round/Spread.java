@@ -1,19 +1,22 @@
 package hypercube.core.round;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Set;
 
 /** Keeps any executor from holding more rows than the slack could replace. */
-record Spread(Placement.Cluster cluster, Slack slack) {
-    /** How long a task declines in the hope of a slot on a safer executor. */
-    static final long PATIENCE_MILLIS = 20_000;
-
+record Spread(Placement.Cluster cluster, Slack slack, Roster roster) {
     /** Cells of at most half the rows can always be dealt to this many executors so that none has more than half. */
     private static final int SAFE_EXECUTORS = 3;
 
+    /** Executors may have come since the host counted its slots, and the estimate reckons with them. */
+    static int fewestSeats(int executors) {
+        return Math.max(1, Math.min(executors, SAFE_EXECUTORS));
+    }
+
     /** What one executor may have to hold. With too few, nothing keeps one of them from taking every cell. */
-    static long unavoidableExposure(Placement.Cluster cluster, Lots lots) {
-        int executors = cluster.executors().size();
-        return !cluster.outlivesAnExecutor() ? 0 : lots.largestShare(executors < SAFE_EXECUTORS ? 1 : executors);
+    static long unavoidableExposure(Lots lots, int executors, int seats) {
+        return lots.largestShare(executors < SAFE_EXECUTORS ? 1 : Math.min(executors, seats));
     }
 
     /** The last fresh seats are kept for executors that have nothing yet, or the rest would fall on too few. */
@@ -21,21 +24,27 @@ record Spread(Placement.Cluster cluster, Slack slack) {
         Set<String> exposed = slack.ledger().exposed();
         int missing = SAFE_EXECUTORS - exposed.size();
         return missing > 0
+                && !roster.hasLost()
                 && worker.taken.isEmpty()
                 && exposed.contains(worker.executor())
                 && slack.seats().fresh() <= missing
                 && cluster.executors().size() >= SAFE_EXECUTORS;
     }
 
-    /** Whether another executor has the lot and it is too dear to fetch again, or this one is already too dear to lose. */
+    /** Whether this executor crawls, or the lot would make it too dear to lose, and another would do better. */
     boolean needsLotElsewhere(Lot lot, Worker worker) {
-        if (lot.keeper != null && !slack.coversAnyLoss()) {
-            return !lot.keeper.equals(worker.executor()) && cluster.executors().contains(lot.keeper);
-        }
-        if (slack.covers(worker.executor(), lot)) {
-            return false;
+        String executor = worker.executor();
+        if (slack.covers(executor, lot)) {
+            return cluster.crawls(executor) && cluster.executors().stream().anyMatch(this::isFreshAndFit);
         }
         Set<String> executors = cluster.executors();
-        return executors.size() >= SAFE_EXECUTORS && executors.stream().anyMatch(other -> slack.covers(other, lot));
+        return roster.doubts(executor)
+                || executors.size() >= SAFE_EXECUTORS
+                        && slack.covers(
+                                Collections.min(executors, Comparator.comparingLong(slack.ledger()::exposure)), lot);
+    }
+
+    private boolean isFreshAndFit(String executor) {
+        return !slack.ledger().exposed().contains(executor) && !cluster.crawls(executor) && !roster.doubts(executor);
     }
 }

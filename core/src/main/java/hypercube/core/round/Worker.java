@@ -13,6 +13,9 @@ final class Worker {
 
     long sinceMillis;
     boolean fetching;
+    /** What it was granted for the slice that it is in. */
+    long arrivingRows;
+
     boolean duplicate;
 
     Worker(Attempt attempt) {

@@ -33,8 +33,9 @@ public final class Holding implements AutoCloseable {
     private final Manifest manifest;
     private final List<Cargo> cargo;
     private final Memory memory;
-    private final Spool spool;
+    private final Supplier<Path> scratchFile;
     private final Map<Integer, List<Block>> tiles = new HashMap<>();
+    private Spool spool;
     private Map<List<Integer>, Unpacked> shared;
     private long sharedBytes;
     private long packedBytes;
@@ -44,6 +45,7 @@ public final class Holding implements AutoCloseable {
         this.manifest = manifest;
         this.cargo = cargo;
         this.memory = memory;
+        this.scratchFile = scratchFile;
         boolean fits = memory.tryReserve(UNPACKING_FACTOR * manifest.bytes());
         if (fits) {
             memory.release((UNPACKING_FACTOR - 1) * manifest.bytes());
@@ -124,10 +126,26 @@ public final class Holding implements AutoCloseable {
     }
 
     /** Gives back the memory of the unpacked tiles, and keeps the packed ones. */
-    public synchronized void rest() {
+    private void rest() {
         memory.release(sharedBytes);
         sharedBytes = 0;
         shared = null;
+    }
+
+    /** Moves the packed tiles to disk too, so that no other cell waits for their memory. If that fails, they stay. */
+    public synchronized void shelve() {
+        rest();
+        if (spool == null) {
+            spool = new Spool(scratchFile.get());
+            tiles.values()
+                    .forEach(blocks -> blocks.replaceAll(block -> {
+                        byte[] bytes = new byte[block.header().length()];
+                        block.bytes().get().get(bytes);
+                        return spooled(block.header(), spool.append(bytes));
+                    }));
+        }
+        memory.release(packedBytes);
+        packedBytes = 0;
     }
 
     @Override

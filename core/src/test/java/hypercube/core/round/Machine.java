@@ -16,10 +16,11 @@ final class Machine {
     }
 
     final String name;
-    final int slowness;
+    private final int slowness;
     private final Map<Integer, Held> lots = new HashMap<>();
 
     int freeSlots;
+    boolean crawls;
 
     /** Its tasks make no step before this. */
     long frozenUntilMillis;
@@ -31,6 +32,10 @@ final class Machine {
         this.name = name;
         this.freeSlots = cores;
         this.slowness = slowness;
+    }
+
+    int slowness() {
+        return crawls ? 20 : slowness;
     }
 
     /** In any order, as a host may give them. */

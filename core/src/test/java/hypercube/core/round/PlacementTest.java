@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.join.Parts;
+import hypercube.core.round.Simulation.Start;
 import hypercube.core.shuffle.Slice;
 import hypercube.core.tile.Hash;
 import java.util.Arrays;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Seeded rounds under faults. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -40,11 +43,11 @@ class PlacementTest {
         final long workMillis;
         final Simulation host;
 
-        Round(int seed) {
+        Round(int seed, Start start) {
             shuffle = shuffles.get(seed % shuffles.size());
             random = new Random(Hash.route(seed));
             workMillis = List.of(100, 2_000, 60_000).get(random.nextInt(3));
-            host = new Simulation(shuffle, workMillis, random);
+            host = new Simulation(shuffle, workMillis, random, start);
             if (random.nextBoolean()) {
                 host.crowd(Math.min(10_000, 2 * workMillis));
             }
@@ -54,6 +57,11 @@ class PlacementTest {
             for (int time = 0; time < times; time++) {
                 host.at(1 + random.nextLong(2 * workMillis), () -> note(name, fault.getAsBoolean()));
             }
+        }
+
+        void runUnexhausted() {
+            run();
+            assertFalse(host.exhausted, "the slack is exhausted");
         }
 
         /** The promises that hold whatever happens. */
@@ -153,6 +161,70 @@ class PlacementTest {
         assertTrue(struck.contains("kill"));
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"WITH_LATE_MACHINES", "WITH_LONG_FETCHES"})
+    void norDoesItHoweverTheRoundBegan(Start start) {
+        each(start, round -> {
+            round.strike("kill", 1, () -> round.host.kill(round.random.nextLong(round.workMillis)));
+            round.runUnexhausted();
+        });
+        assertTrue(struck.contains("kill"));
+    }
+
+    @Test
+    void norWhenOtherQueriesHoldSlotsForMinutes() {
+        each(Start.IN_COMPANY, round -> {
+            round.host.crowd(120_000);
+            round.host.at(20_000 + round.random.nextLong(100_000), () -> note("kill", round.host.kill(0)));
+            round.runUnexhausted();
+        });
+        assertTrue(struck.contains("kill"));
+    }
+
+    @Test
+    void norWhenTheMachineComesBackAndIsLostAgain() {
+        each(round -> {
+            round.strike("flap", 1, () -> round.host.flap(round.workMillis));
+            round.runUnexhausted();
+        });
+        assertTrue(struck.contains("flap"));
+    }
+
+    /** Lots are kept for this only where they are few. */
+    @Test
+    void norWhenItIsOnlySuspectedAndAccusesAnother() {
+        each(round -> {
+            round.run();
+            long[] cells = round.host.placement.cellRows();
+            if (Arrays.stream(cells).allMatch(rows -> rows == 0 || 16 * rows > round.host.placement.estimatedRows())) {
+                note("accusation", true);
+                round.host.accuse(round.workMillis);
+                round.runUnexhausted();
+            }
+        });
+        assertTrue(struck.contains("accusation"));
+    }
+
+    @Test
+    void besideOtherRoundsSlowProcessorsCostATenthAtMost() {
+        each(Start.IN_COMPANY, round -> {
+            round.run();
+            assertTrue(round.host.fetchedRows <= 1.1 * round.host.placement.estimatedRows());
+        });
+    }
+
+    @Test
+    void aCrawlingMachineIsHelpedAtAHigherPrice() {
+        each(Start.IN_COMPANY, round -> {
+            if (round.shuffle.capacity().machines() >= 8) {
+                round.host.crawl();
+                round.runUnexhausted();
+                note("dear help", round.host.fetchedRows > 1.1 * round.host.placement.estimatedRows());
+            }
+        });
+        assertTrue(struck.contains("dear help"));
+    }
+
     private void note(String what, boolean happened) {
         if (happened) {
             struck.add(what);
@@ -160,10 +232,14 @@ class PlacementTest {
     }
 
     private void each(Consumer<Round> test) {
+        each(Start.PLAIN, test);
+    }
+
+    private void each(Start start, Consumer<Round> test) {
         List<String> failures = IntStream.range(0, rounds())
                 .parallel()
                 .mapToObj(seed -> {
-                    var round = new Round(seed);
+                    var round = new Round(seed, start);
                     try {
                         test.accept(round);
                         return null;

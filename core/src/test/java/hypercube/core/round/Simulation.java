@@ -26,6 +26,17 @@ final class Simulation implements Placement.Cluster {
     private static final long HANG_MILLIS = 3_600_000;
     private static final long OFFER_MILLIS = 20;
 
+    /** What is so when the round is placed. */
+    enum Start {
+        PLAIN,
+        /** Beside other rounds. */
+        IN_COMPANY,
+        /** The host counted its slots when it had two machines at most. */
+        WITH_LATE_MACHINES,
+        /** A lost machine's map outputs break off the fetches that are under way. */
+        WITH_LONG_FETCHES
+    }
+
     private record Event(long millis, long serial, Runnable action) {}
 
     private static final class Task {
@@ -33,6 +44,7 @@ final class Simulation implements Placement.Cluster {
         final Machine machine;
         final List<Slice> output = new ArrayList<>();
         Answer.Work work;
+        long fetchedMillis;
         boolean doomed;
         boolean satisfied;
 
@@ -51,6 +63,7 @@ final class Simulation implements Placement.Cluster {
 
     private final Shuffle shuffle;
     private final Random random;
+    private final Start start;
     private final boolean lingers;
     private final double millisPerRow;
     private final List<Machine> machines = new ArrayList<>();
@@ -63,17 +76,20 @@ final class Simulation implements Placement.Cluster {
     private long execution;
 
     /** @param workMillis about how long the round takes if nothing goes wrong */
-    Simulation(Shuffle shuffle, long workMillis, Random random) {
+    Simulation(Shuffle shuffle, long workMillis, Random random, Start start) {
+        this.start = start;
         this.shuffle = shuffle;
         this.random = random;
-        this.lingers = random.nextBoolean();
+        this.lingers = random.nextBoolean() && start != Start.IN_COMPANY;
         int count = shuffle.capacity().machines();
         int cores = shuffle.capacity().cores();
         IntStream.range(0, count)
                 .forEach(i -> machines.add(new Machine("m" + i, cores, random.nextInt(10) == 0 ? 4 : 1)));
         int fewestSeats = Math.min(3, count);
         int seats = random.nextBoolean() ? count * cores : Math.max(fewestSeats, random.nextInt(count * cores));
-        this.placement = new Placement(shuffle.plan(), shuffle.totals(), 1 << random.nextInt(5), seats, this);
+        int counted = start == Start.WITH_LATE_MACHINES ? Math.min(2, count) : count;
+        var terms = new Terms(1 << random.nextInt(5), Math.min(seats, counted * cores), counted, breakableShare());
+        this.placement = new Placement(shuffle.plan(), shuffle.totals(), terms, this);
         long work =
                 shuffle.plan().grid().cells().stream().mapToLong(shuffle::work).sum();
         this.millisPerRow = (double) workMillis * placement.seats() / Math.max(1, work);
@@ -126,7 +142,10 @@ final class Simulation implements Placement.Cluster {
         if (machines.isEmpty()) {
             return false;
         }
-        Machine machine = machines.get(random.nextInt(machines.size()));
+        return freeze(machines.get(random.nextInt(machines.size())), millis, patienceMillis);
+    }
+
+    private boolean freeze(Machine machine, long millis, long patienceMillis) {
         log.add("%d: %s freezes for %d ms".formatted(now, machine.name, millis));
         machine.frozenUntilMillis = now + millis;
         if (patienceMillis < millis) {
@@ -136,8 +155,45 @@ final class Simulation implements Placement.Cluster {
         return running.values().stream().anyMatch(task -> task.machine == machine);
     }
 
+    /** The first machine takes twenty times as long, and the host knows it. */
+    void crawl() {
+        machines.get(0).crawls = true;
+    }
+
     boolean kill(long patienceMillis) {
         return freeze(2 * HANG_MILLIS, patienceMillis);
+    }
+
+    /** Kills a machine that has company. It comes back with a new executor, which is killed in its turn, and so on. */
+    boolean flap(long millis) {
+        return machines.size() > 1 && flap(any(machines).orElseThrow(), millis, 3);
+    }
+
+    private boolean flap(Machine machine, long millis, int times) {
+        long patienceMillis = random.nextLong(millis);
+        var next = new Machine(machine.name + "'", shuffle.capacity().cores(), 1);
+        long backMillis = now + patienceMillis + 100 + random.nextLong(millis);
+        at(backMillis, () -> machines.add(next));
+        if (times > 1) {
+            at(backMillis + 1 + random.nextLong(millis), () -> flap(next, millis, times - 1));
+        }
+        return freeze(machine, 2 * HANG_MILLIS, patienceMillis);
+    }
+
+    /**
+     * A machine is cut off while the finished output is read. The host discards that machine's outputs, and those of
+     * another that it could not reach. It is heard again, and may be lost after all.
+     */
+    void accuse(long millis) {
+        Machine cutOff = any(machines).orElseThrow();
+        Machine accused = any(machines).orElseThrow();
+        log.add("%d: %s is cut off, and accuses %s".formatted(now, cutOff.name, accused.name));
+        accepted.values().removeIf(task -> task.machine == cutOff || task.machine == accused);
+        events.clear();
+        if (random.nextBoolean()) {
+            at(now + random.nextLong(millis), () -> lose(cutOff, false));
+        }
+        run();
     }
 
     boolean failAttempt() {
@@ -192,11 +248,38 @@ final class Simulation implements Placement.Cluster {
         return lingers;
     }
 
+    @Override
+    public boolean hasHadCompany() {
+        return start == Start.IN_COMPANY;
+    }
+
+    @Override
+    public boolean crawls(String executor) {
+        return machines.stream().anyMatch(machine -> machine.name.equals(executor) && machine.crawls);
+    }
+
+    private double breakableShare() {
+        return start == Start.WITH_LONG_FETCHES ? 1.0 / shuffle.capacity().machines() : 0;
+    }
+
+    /** At the worst moment: each has had all but the last of that machine's bytes. */
+    private void breakFetches() {
+        for (Task task : running.values()) {
+            long rows = now < task.fetchedMillis
+                    ? (long) (breakableShare() * task.work.manifest().rows())
+                    : 0;
+            boolean granted = rows == 0 || placement.refetch(task.machine.name, rows, 0);
+            fetchedRows += granted ? rows : 0;
+            exhausted |= !granted;
+        }
+    }
+
     private void lose(Machine machine, boolean outputsStay) {
         log.add("%d: %s is lost, %s its outputs".formatted(now, machine.name, outputsStay ? "without" : "with"));
         machines.remove(machine);
         running.values().removeIf(task -> task.machine == machine);
         accepted.values().removeIf(task -> task.machine == machine && !outputsStay);
+        breakFetches();
         if (machines.isEmpty()) {
             machines.add(new Machine("m" + serials++ + "'", 2, 1));
         }
@@ -282,7 +365,9 @@ final class Simulation implements Placement.Cluster {
         double share =
                 (double) (work.slice().parts().to() - work.slice().parts().from()) / Parts.COUNT;
         double rows = share * shuffle.work(work.slice().cell()) + 0.1 * fetched;
-        stepAfter((long) (rows * millisPerRow * task.machine.slowness * (0.5 + random.nextDouble())), task);
+        long millis = (long) (rows * millisPerRow * task.machine.slowness() * (0.5 + random.nextDouble()));
+        task.fetchedMillis = fetched > 0 ? now + millis / 2 : 0;
+        stepAfter(millis, task);
     }
 
     private void commit(Task task) {

@@ -4,7 +4,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import hypercube.core.plan.{Capacity, Plan}
-import hypercube.core.round.Placement
+import hypercube.core.round.{Placement, Terms}
 import hypercube.core.shuffle.TileTotals
 import hypercube.spark.site.Site
 
@@ -19,19 +19,20 @@ private final class Room(desk: Desk, tuning: Tuning) {
   }
 
   /** Little work gets few tasks and slices, since each has a price; much work gets enough to end evenly. */
-  def place(plan: Plan, totals: TileTotals, capacity: Capacity): Placement = {
+  def place(plan: Plan, totals: TileTotals, capacity: Capacity, hasHadCompany: () => Boolean): Placement = {
     val cells = plan.grid.cells.size
     val slots = capacity.machines * capacity.cores
     val worthwhile = math.min(1e6, plan.workNanos / Room.TaskNanos / (if (capacity.queries > 1) 8 else 1)).toInt
     val seats = math.min(slots, math.max(worthwhile, math.min(cells, math.min(3, capacity.machines))))
     val slices = tuning.slices.getOrElse(math.min(worthwhile, Room.SlicesPerSeat * math.max(seats, cells)) / cells)
     val lingers = capacity.machines > 1 && worthwhile > 4 * slots
-    new Placement(
-      plan,
-      totals,
+    val terms = new Terms(
       math.max(1, slices),
       math.max(seats, tuning.slices.fold(1)(math.min(slots, _))),
-      new Room.Cluster(desk, lingers))
+      capacity.machines,
+      if (totals.rows.values.sum > Room.AtOnceRows * capacity.machines) 1.0 / capacity.machines else 0
+    )
+    new Placement(plan, totals, terms, new Room.Cluster(desk, lingers, hasHadCompany))
   }
 
   /** For given workers, the plan does not depend on what else happens to be running. */
@@ -52,11 +53,16 @@ private object Room {
 
   private val SlicesPerSeat = 6
 
-  private final class Cluster(desk: Desk, lingers: Boolean) extends Placement.Cluster {
+  /** A mapper with fewer rows has one segment, which is asked for all at once. */
+  private val AtOnceRows = 1000000L
+
+  private final class Cluster(desk: Desk, lingers: Boolean, company: () => Boolean) extends Placement.Cluster {
     override def millis: Long = System.nanoTime / 1000000 + Cluster.Epoch
     override def executors: java.util.Set[String] = desk.scheduler.executors.asJava
     override def outlivesAnExecutor: Boolean = !desk.context.isLocal
     override def hasSlotsToSpare: Boolean = lingers && desk.traffic.size == 1
+    override def hasHadCompany: Boolean = company()
+    override def crawls(executor: String): Boolean = desk.laggards.has(executor)
     override def ended(tasks: java.util.Collection[java.lang.Long]): java.util.Set[java.lang.Long] =
       desk.scheduler.ended(tasks.asScala.map(Long.unbox)).map(Long.box).asJava
   }

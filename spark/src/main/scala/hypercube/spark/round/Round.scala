@@ -50,7 +50,7 @@ private[spark] final class Round(session: SparkSession, block: Block, tuning: Tu
 
   /** Does all that comes before the shuffle, and keeps nothing. */
   def rehearse(): BlockEstimate = {
-    try map(draft, rehearsal = true)
+    try map(draft, None)
     finally callOff()
     progress.estimate.get
   }
@@ -64,7 +64,7 @@ private[spark] final class Round(session: SparkSession, block: Block, tuning: Tu
       if (ticket.leave()) progress.enter("done")
     }
     try {
-      val ready = map(inTurn(place), rehearsal = false)
+      val ready = map(inTurn(place), Some(ticket))
       inputs.release()
       audience.announce()
       progress.enter("join")
@@ -98,14 +98,14 @@ private[spark] final class Round(session: SparkSession, block: Block, tuning: Tu
       if (capacity.machines == draft.capacity.machines) draft else Draft.of(block, survey, capacity, tuning)
     }
 
-  /** None if some atom has no rows. */
-  private def map(draft: Draft, rehearsal: Boolean): Option[Ready] = {
+  /** None if some atom has no rows. Without a ticket, it is a rehearsal. */
+  private def map(draft: Draft, ticket: Option[Traffic#Ticket]): Option[Ready] = {
     if (draft.plan.isEmpty) progress.estimated(draft.estimates.empty, None)
     draft.plan.map { plan =>
       progress.enter("map")
-      val pass = MapPass(plan.grid.routing, tuning.blockRows, rehearsal)
+      val pass = MapPass(plan.grid.routing, tuning.blockRows, rehearsal = ticket.isEmpty)
       val mapped = inputs.run(pass).get
-      val placement = room.place(plan, mapped.totals, draft.capacity)
+      val placement = room.place(plan, mapped.totals, draft.capacity, () => ticket.exists(_.hasHadCompany))
       val estimate = draft.estimates.of(plan, mapped.totals, placement.cellRows, placement.estimatedRows)
       progress.estimated(estimate, Some(placement))
       new Ready(plan, pass, mapped, placement)

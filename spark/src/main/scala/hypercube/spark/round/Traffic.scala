@@ -13,6 +13,7 @@ private final class Traffic {
   def enter(): Ticket = synchronized {
     val ticket = new Ticket
     rounds += ticket
+    if (rounds.size > 1) rounds.foreach(_.company = true)
     ticket
   }
 
@@ -20,6 +21,10 @@ private final class Traffic {
     private var heldBytes = () => 0L
     private var admittedNanos = 0L
     @volatile private var joining = false
+    @volatile private[Traffic] var company = false
+
+    /** Whether another round has ever run beside this one. */
+    def hasHadCompany: Boolean = company
 
     /**
      * Waits until `needed` of `capacity` are free, or nothing else holds any. Small joins pass the large ones. What a

@@ -6,6 +6,7 @@ import java.util.concurrent.{CancellationException, ConcurrentHashMap}
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 import hypercube.core.round.{Answer, Attempt}
 import hypercube.core.shuffle.Manifest
@@ -87,7 +88,7 @@ final class RoundSite private[site] (val id: Int, site: Site) {
 
   private def tidy(lot: Int): Unit = {
     val held = lots(lot)
-    if (held.users == 0 && held.keep && !dropped && !held.delivery.isSpoiled) held.delivery.holding.rest()
+    if (held.users == 0 && held.keep && !dropped && !held.delivery.isSpoiled) Try(held.delivery.holding.shelve())
     else if (held.users == 0) lots.remove(lot).foreach(_.delivery.holding.close())
   }
 }
