@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.collect.Streams;
 import hypercube.core.report.SlackExhaustedException;
 import java.io.File;
 import java.io.IOException;
@@ -16,6 +17,9 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.spark.SparkException;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.api.java.UDF1;
@@ -138,6 +142,24 @@ class SmallExecutorsTest {
         }
         assertTrue(new File(fuse).exists());
         assertFalse(executors().containsAll(executors), "an executor died");
+    }
+
+    @Test
+    void outputThatALivingExecutorMustMakeAgainCostsNoRow() {
+        MapPartitionsFunction<Long, Long> sumAtSecondAttempt = ids -> {
+            long sum = Streams.stream(ids).mapToLong(id -> id).sum();
+            if (TaskContext.get().attemptNumber() == 0) throw new IOException("The finished output is lost");
+            return List.of(sum).iterator();
+        };
+        spark.conf().set("spark.hypercube.workers", 4);
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            List<Long> sums = spark.sql("SELECT a.id FROM range(200000) a JOIN range(100000) b ON a.id % 100000 = b.id")
+                    .as(Encoders.LONG())
+                    .mapPartitions(sumAtSecondAttempt, Encoders.LONG())
+                    .collectAsList();
+            assertEquals(19_999_900_000L, sums.stream().mapToLong(sum -> sum).sum());
+            new Outcome(new Answer(List.of()), watch.report()).assertOneRoundWithReserve();
+        }
     }
 
     private List<String> executors() {
