@@ -10,11 +10,17 @@ import java.util.BitSet;
  *
  * @param grouped whether rows with the same key are also taken one after another
  * @param heavy which of a {@link Tally}'s {@code slots} hold such keys
+ * @param sifted whether a slice's rows are picked out before they are indexed, for lack of memory. They then go by
+ *     other bits of the hash, since an index needs its own to be uniform.
  */
-public record Division(boolean grouped, BitSet heavy, int slots) implements Serializable {
-    public static final Division WITHOUT_KEY = new Division(false, new BitSet(), 1);
+public record Division(boolean grouped, BitSet heavy, int slots, boolean sifted) implements Serializable {
+    public static final Division WITHOUT_KEY = new Division(false, new BitSet(), 1, false);
 
-    boolean isHeavy(long key) {
+    public Division whileSifting() {
+        return new Division(grouped, heavy, slots, true);
+    }
+
+    public boolean isHeavy(long key) {
         return heavy.get(Tally.slot(key, slots));
     }
 }

@@ -39,6 +39,8 @@ public final class Join {
         Index index(Object identity, Supplier<Index> build);
     }
 
+    private final Query query;
+    private final JoinOrder order;
     private final Host host;
     private final Trie[] tries;
     private final Shapes shapes;
@@ -49,6 +51,8 @@ public final class Join {
     private int untilPulse;
 
     public Join(Query query, JoinOrder order, Host host, int batchRows) {
+        this.query = query;
+        this.order = order;
         this.host = host;
         this.shapes = Shapes.of(query, order);
         this.tries = IntStream.range(0, query.size())
@@ -62,6 +66,19 @@ public final class Join {
                 Math.min(batchRows, Math.min(MAX_BATCH_ROWS, MAX_BATCH_RANGES / query.size())));
         this.output = new Tuples(query, tries, nest.innermost().batch());
         this.counts = new long[output.batch.capacity];
+    }
+
+    public Query query() {
+        return query;
+    }
+
+    public JoinOrder order() {
+        return order;
+    }
+
+    /** For those who prepare its inputs at length. */
+    public void pulse() {
+        host.pulse();
     }
 
     public Cursor[] cursors() {
@@ -79,7 +96,8 @@ public final class Join {
             if (trie.index.all() == 0) {
                 return;
             }
-            nest.root.blank(trie.atom)[0] = trie.atom == shapes.first() ? trie.index.of(parts) : trie.index.all();
+            boolean divides = trie.atom == shapes.first() && !order.division().sifted();
+            nest.root.blank(trie.atom)[0] = divides ? trie.index.of(parts) : trie.index.all();
         }
         nest.root.size = 1;
         depth = 0;

@@ -1,8 +1,10 @@
 package hypercube.core.join;
 
 import hypercube.core.query.Measure;
+import hypercube.core.query.Query;
 import java.io.Serializable;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The nested loops of a cell's join, and the lookups between them. The first is a scan, and slices divide its rows. An
@@ -25,4 +27,19 @@ public record JoinOrder(List<Step> steps, Division division, long seldomRead) im
 
     /** Looks a bound variable up in an atom. It must come before any loop over that atom. */
     public record Narrow(int atom, int variable) implements Step {}
+
+    public JoinOrder whileSifting() {
+        return new JoinOrder(steps, division.whileSifting(), seldomRead);
+    }
+
+    /** All the query's atoms, as the steps come to them. */
+    public int[] atoms(Query query) {
+        IntStream reached = steps.stream()
+                .flatMapToInt(step -> step instanceof Scan scan
+                        ? IntStream.of(scan.atom)
+                        : step instanceof Narrow narrow ? IntStream.of(narrow.atom) : IntStream.empty());
+        return IntStream.concat(reached, IntStream.range(0, query.size()))
+                .distinct()
+                .toArray();
+    }
 }

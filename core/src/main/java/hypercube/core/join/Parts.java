@@ -11,4 +11,10 @@ public record Parts(int from, int to) implements Serializable {
 
     public static final int COUNT = 1 << BITS;
     public static final Parts ALL = new Parts(0, COUNT);
+
+    /** 0 if a sifted division puts a row with this hash here, and otherwise 1. */
+    public long excludes(long hash) {
+        int part = (int) hash >>> -BITS;
+        return (part - from | to - 1 - part) >>> 31;
+    }
 }

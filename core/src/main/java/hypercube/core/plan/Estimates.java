@@ -55,8 +55,8 @@ public final class Estimates {
         }
         List<String> notes = new ArrayList<>(filterNotes());
         notes.addAll(plan.notes());
-        if (plan.piecewise()) {
-            notes.add("A cell is too large for memory, and is joined piece by piece from its executor's disk.");
+        if (plan.siftings() > 0) {
+            notes.add("A cell is too large for memory, and is joined piece by piece.");
         }
         long reserve = announced - Arrays.stream(cellRows).sum();
         if (reserve > 0) {

@@ -74,6 +74,14 @@ final class Layout {
         return parties;
     }
 
+    int partyOf(int atom) {
+        int party = 0;
+        while (!Query.has(parties.get(party).atoms, atom)) {
+            party++;
+        }
+        return party;
+    }
+
     long core() {
         return core;
     }

@@ -81,6 +81,14 @@ final class Odds {
         return distinct[atom][variable];
     }
 
+    /** As many as any atom has. */
+    double values(int variable) {
+        return Arrays.stream(distinct)
+                .mapToDouble(byVariable -> byVariable[variable])
+                .max()
+                .orElse(1);
+    }
+
     int slots(int atom, int variable) {
         return slots[atom][variable].counts.length;
     }

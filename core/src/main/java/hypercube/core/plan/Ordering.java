@@ -33,14 +33,14 @@ final class Ordering {
     private final Walk unshared;
     private final Map<List<Double>, Double> loopNanos = new HashMap<>();
 
-    Ordering(Facts facts) {
-        this.odds = new Odds(facts);
+    Ordering(Odds odds) {
+        this.odds = odds;
         this.unshared =
                 cheapest(Arrays.stream(odds.holders).mapToDouble(any -> 1).toArray(), EFFORT);
     }
 
     JoinOrder best(Shares shares) {
-        double[] byVariable = byVariable(shares);
+        double[] byVariable = shares.byVariable();
         Walk walk = cheapest(byVariable, EFFORT);
         List<JoinOrder.Step> steps = new ArrayList<>(walk.steps());
         var first = (JoinOrder.Scan) steps.get(0);
@@ -56,17 +56,22 @@ final class Ordering {
         int key = binds.get(0);
         boolean grouped = distance(steps, key) == 0
                 || odds.rows(first.atom()) >= WORTH_GROUPING_ROWS * odds.distinct(first.atom(), key);
-        var division = new Division(grouped, heavy(steps, key, byVariable), odds.slots(first.atom(), key));
+        var division = new Division(grouped, heavy(steps, key, byVariable), odds.slots(first.atom(), key), false);
         return new JoinOrder(steps, division, walk.seldomRead());
     }
 
     /** What the loops of all regions take together, if no band repeats a row. */
     double loopNanos(Shares shares) {
-        double[] byVariable = byVariable(shares);
+        double[] byVariable = shares.byVariable();
         return loopNanos.computeIfAbsent(
                 Arrays.stream(byVariable).boxed().toList(),
                 key -> cheapest(byVariable, HASTY_EFFORT).loopNanos()
                         * Arrays.stream(byVariable).reduce(1, (left, right) -> left * right));
+    }
+
+    /** As a join without a grid would come to them. */
+    int[] atoms() {
+        return new JoinOrder(unshared.steps(), Division.WITHOUT_KEY, 0).atoms(odds.query);
     }
 
     double tuples() {
@@ -102,20 +107,6 @@ final class Ordering {
                         : steps.size())
                 .min()
                 .orElseThrow();
-    }
-
-    private double[] byVariable(Shares shares) {
-        double[] byVariable = new double[odds.holders.length];
-        Arrays.fill(byVariable, 1);
-        List<Dimension> dimensions = shares.layout().dimensions();
-        for (int dimension = 0; dimension < dimensions.size(); dimension++) {
-            if (dimensions.get(dimension) instanceof Dimension.Keys keys) {
-                for (int variable : keys.variables()) {
-                    byVariable[variable] = shares.shares()[dimension];
-                }
-            }
-        }
-        return byVariable;
     }
 
     private Walk cheapest(double[] shares, int effort) {

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 public final class Planner {
     private static final double SHIP_NANOS = 200;
     private static final double LOCAL_SHIP_NANOS = 100;
-    /** What a region spends on a row beyond what the walk foresees, which knows neither bands nor pieces. */
+    /** What a region spends on a row beyond what the walk foresees, which knows no bands. */
     private static final double VISIT_NANOS = 15;
 
     private static final double REQUEST_NANOS = 100_000;
@@ -33,12 +33,6 @@ public final class Planner {
     /** A cell also keeps its packed blocks, and may be somewhat larger than planned. */
     private static final double PACKED_AND_SPARE = 2;
 
-    /** What the pieces of a cell that is too large may take, beside its packed blocks. */
-    private static final double PIECE_OF_MEMORY = 0.7;
-
-    /** Pieces also repeat the join's first steps, and go through the disk. */
-    private static final double PIECEWISE_DOUBT = 1.3;
-
     private static final double WORTH_SHARING_AFTER_LOSS_ROWS = 300_000;
 
     private final Query query;
@@ -47,6 +41,7 @@ public final class Planner {
     private final Capacity capacity;
     private final Layouts layouts;
     private final Ordering ordering;
+    private final Overflow overflow;
     private final Map<Long, Long> indexBytes = new HashMap<>();
 
     public Planner(Query query, List<Profile> profiles, Means means, Capacity capacity) {
@@ -55,7 +50,9 @@ public final class Planner {
         this.means = means;
         this.capacity = capacity;
         this.layouts = new Layouts(facts, means.bands() ? BandChoice.among(facts) : List.of());
-        this.ordering = new Ordering(facts);
+        var odds = new Odds(facts);
+        this.ordering = new Ordering(odds);
+        this.overflow = new Overflow(facts, odds, capacity);
     }
 
     /** About what {@link #plan} would ship, found quickly. */
@@ -78,15 +75,18 @@ public final class Planner {
         best = best.tuned();
         Shares shares = best.shares();
         JoinOrder order = ordering.best(shares);
+        Overflow.Way way = fits(shares) ? null : overflow.cheapest(shares, order.atoms(query));
+        boolean piecewise = way != null && Refinement.parts(shares.layout(), way.refinement()) > 1;
         return new Plan(
                 query,
-                new Grid(best, refinement(shares)),
-                order,
+                new Grid(best, piecewise ? way.refinement() : forRecovery(shares)),
+                way == null || way.slices() == 1 ? order : order.whileSifting(),
                 namedShares(best),
                 workNanos(shares),
                 ordering.tuples(),
                 (long) cellBytes(shares),
-                !fits(shares),
+                piecewise,
+                way == null ? 0 : way.slices(),
                 new Notes(best, ordering).all(order, capacity.workers()));
     }
 
@@ -162,26 +162,25 @@ public final class Planner {
      * that are running, which is why a query in the night gets a smaller grid than it would alone.
      */
     private double cost(Shares shares) {
-        boolean refinable = shares.layout().dimensions().stream().anyMatch(Dimension.Keys.class::isInstance);
-        double stuck = fits(shares) || refinable || query.variables().isEmpty() ? 1 : 100;
         if (capacity.workers().isPresent()) {
-            return stuck * shares.load() * (1 + 1e-6 * shares.layout().parties().size());
+            return shares.load() * (1 + 1e-6 * shares.layout().parties().size());
         }
         double work = workNanos(shares);
         double busiest = shares.load() / shares.rows();
         double waves = Math.ceil((double) shares.cells() / capacity.machines());
         double time = work * busiest * waves + work / capacity.machines() * (capacity.queries() - 0.75);
         double exposed = capacity.machines() >= 3 && busiest > MOST_IN_ONE_CELL ? 1000 * busiest : 1;
-        return time * stuck * exposed * (fits(shares) ? 1 : PIECEWISE_DOUBT);
+        return time * exposed;
     }
 
     private double workNanos(Shares shares) {
         double requests =
                 capacity.machines() * Math.min(4.0, shares.layout().parties().size());
-        double repeats = fits(shares) ? 1 : Refinement.repeats(shares, refinement(shares));
-        double indexed = fits(shares) ? shares.indexed() : shares.visits();
+        double indexing = fits(shares)
+                ? Walk.INDEX_NANOS * shares.indexed() + VISIT_NANOS * shares.visits()
+                : overflow.cheapest(shares, ordering.atoms()).nanos();
         return (capacity.machines() > 1 ? SHIP_NANOS : LOCAL_SHIP_NANOS) * shares.rows()
-                + (Walk.INDEX_NANOS * indexed + VISIT_NANOS * shares.visits()) * repeats
+                + indexing
                 + ordering.loopNanos(shares)
                 + shares.cells() * (CELL_NANOS + REQUEST_NANOS * requests);
     }
@@ -202,15 +201,11 @@ public final class Planner {
                 .sum();
     }
 
-    private int[] refinement(Shares shares) {
-        if (!fits(shares)) {
-            return Refinement.of(
-                    shares, PIECE_OF_MEMORY * capacity.memoryBytes() / (capacity.cores() * cellBytes(shares)), 4096);
-        }
+    private int[] forRecovery(Shares shares) {
         boolean worthSharing = capacity.machines() > 3
                 && capacity.queries() == 1
                 && (shares.load() >= WORTH_SHARING_AFTER_LOSS_ROWS || means.eager());
-        return Refinement.of(shares, worthSharing ? 0 : 1, capacity.machines() < 16 ? 8 : 32);
+        return Refinement.finest(shares, !worthSharing ? 1 : capacity.machines() < 16 ? 8 : 32);
     }
 
     private Map<String, Integer> namedShares(Cuts cuts) {

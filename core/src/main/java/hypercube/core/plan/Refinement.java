@@ -1,7 +1,9 @@
 package hypercube.core.plan;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Cuts buckets finer than the grid does. That moves no extra row, and lets a cell be taken apart later: to work from
@@ -9,54 +11,60 @@ import java.util.stream.IntStream;
  */
 final class Refinement {
     private static final int MAX_POINTS = 100_000;
+    private static final int FEWEST_ROWS = 8;
 
     private Refinement() {}
 
-    /** By dimension; refines until a part has at most {@code fraction} of a cell's rows, within {@code maxParts}. */
-    static int[] of(Shares shares, double fraction, int maxParts) {
-        Layout layout = shares.layout();
-        int[] refinement = new int[layout.dimensions().size()];
-        Arrays.fill(refinement, 1);
+    /** Refinements by dimension, from none to the finest that has at most so many parts. */
+    static Stream<int[]> steps(Shares shares, int maxParts) {
+        int[] none = new int[shares.layout().dimensions().size()];
+        Arrays.fill(none, 1);
         double limit = Math.min(maxParts, (double) MAX_POINTS / shares.points());
-        double goal = Math.max(fraction * shares.load(), 8);
-        while (load(shares, refinement) > goal) {
-            int[] best = refinement;
-            double bestGain = 0;
-            for (int dimension = 0; dimension < refinement.length; dimension++) {
-                int[] finer = refinement.clone();
-                finer[dimension]++;
-                double gain = (load(shares, refinement) - load(shares, finer))
-                        / Math.log(parts(layout, finer) / parts(layout, refinement));
-                boolean allowed = layout.dimensions().get(dimension) instanceof Dimension.Keys;
-                if (allowed && parts(layout, finer) <= limit && gain > bestGain) {
-                    best = finer;
-                    bestGain = gain;
-                }
-            }
-            if (best == refinement) {
-                break;
-            }
-            refinement = best;
-        }
-        return refinement;
+        return Stream.iterate(none, Objects::nonNull, last -> finer(shares, last, limit));
     }
 
-    /** How many times a row is unpacked and indexed when the parts are joined one by one. */
-    static double repeats(Shares shares, int[] refinement) {
-        return parts(shares.layout(), refinement) * load(shares, refinement) / shares.load();
+    static int[] finest(Shares shares, int maxParts) {
+        return steps(shares, maxParts).reduce((coarse, fine) -> fine).orElseThrow();
     }
 
-    private static double parts(Layout layout, int[] refinement) {
+    /** Of a point. */
+    static double parts(Layout layout, int[] refinement) {
         return IntStream.range(0, refinement.length)
                 .mapToDouble(dimension -> Math.pow(refinement[dimension], layout.width(dimension)))
                 .reduce(1, (left, right) -> left * right);
     }
 
+    /** Of one of the party's tiles. */
+    static double parts(Layout layout, int party, int[] refinement) {
+        double parts = 1;
+        for (Layout.Hold hold : layout.parties().get(party).holds()) {
+            parts *= refinement[hold.dimension()];
+        }
+        return parts;
+    }
+
+    /** Cuts the dimension that lightens a part most for the parts that it adds; or returns null. */
+    private static int[] finer(Shares shares, int[] refinement, double limit) {
+        Layout layout = shares.layout();
+        double load = load(shares, refinement);
+        int[] best = null;
+        double bestGain = 0;
+        for (int dimension = 0; dimension < refinement.length && load > FEWEST_ROWS; dimension++) {
+            int[] finer = refinement.clone();
+            finer[dimension] += 1 + finer[dimension] / 8;
+            double gain = (load - load(shares, finer)) / Math.log(parts(layout, finer) / parts(layout, refinement));
+            boolean allowed = layout.dimensions().get(dimension) instanceof Dimension.Keys;
+            if (allowed && parts(layout, finer) <= limit && gain > bestGain) {
+                best = finer;
+                bestGain = gain;
+            }
+        }
+        return best;
+    }
+
     private static double load(Shares shares, int[] refinement) {
         return shares.parties()
-                .mapToDouble(party -> shares.layout().parties().get(party).holds().stream()
-                        .mapToDouble(hold -> refinement[hold.dimension()])
-                        .reduce(shares.load(party), (load, parts) -> load / parts))
+                .mapToDouble(party -> shares.load(party) / parts(shares.layout(), party, refinement))
                 .sum();
     }
 }

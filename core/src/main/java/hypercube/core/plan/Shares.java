@@ -1,5 +1,6 @@
 package hypercube.core.plan;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** A layout with a share for each dimension, and what it costs if no value is heavy. */
@@ -15,6 +16,24 @@ record Shares(Facts facts, Layout layout, int[] shares) {
         return IntStream.range(0, shares.length)
                 .mapToLong(dimension -> (long) Math.pow(shares[dimension], layout.width(dimension)))
                 .reduce(1, Math::multiplyExact);
+    }
+
+    /** Into how many buckets each variable is cut. */
+    double[] byVariable() {
+        return byVariable(IntStream.of(shares).map(share -> 1).toArray());
+    }
+
+    double[] byVariable(int[] refinement) {
+        double[] byVariable = new double[facts.query().variables().size()];
+        Arrays.fill(byVariable, 1);
+        for (int dimension = 0; dimension < shares.length; dimension++) {
+            if (layout.dimensions().get(dimension) instanceof Dimension.Keys keys) {
+                for (int variable : keys.variables()) {
+                    byVariable[variable] = shares[dimension] * refinement[dimension];
+                }
+            }
+        }
+        return byVariable;
     }
 
     /** The rows of the busiest cell. */

@@ -43,8 +43,8 @@ final class Lots {
             }
             Lot lot = add(index, cell);
             cellRows[index] = lot.rows();
-            // Each slice of a piece unpacks it again, so pieces are not sliced further.
-            int count = pieces.size() > 1 ? 1 : Math.min(Parts.COUNT, slicesPerCell);
+            // Each slice of a cell that does not fit reads its tiles again, so there are no more than need be.
+            int count = plan.siftings() > 0 ? plan.siftings() : Math.min(Parts.COUNT, slicesPerCell);
             for (Cell piece : pieces) {
                 for (int at = 0; at < count; at++) {
                     var parts = new Parts(at * Parts.COUNT / count, (at + 1) * Parts.COUNT / count);

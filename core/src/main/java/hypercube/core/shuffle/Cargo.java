@@ -6,6 +6,7 @@ import hypercube.core.route.Routing;
 import hypercube.core.tile.Block;
 import hypercube.core.tile.BlockReader;
 import hypercube.core.tile.BlockWriter;
+import hypercube.core.tile.Picker;
 import hypercube.core.tile.Rows;
 import java.io.Serializable;
 import java.util.List;
@@ -43,9 +44,9 @@ public record Cargo(long atoms, int[] columns, long indexBytes, long ownIndexByt
         return new BlockWriter().write(blocks.get(0).header().tile(), rows, columns, all, masks, 0, all.length);
     }
 
-    /** The same tiles, unpacked for this atom and no other. */
-    Cargo unshared() {
-        return new Cargo(atoms, columns, ownIndexBytes, ownIndexBytes);
+    /** The memory that rows take once they are picked and indexed for this atom alone. */
+    long pickedBytes(Picker picker) {
+        return picker.size() * (Long.BYTES * columns.length + ownIndexBytes) + 2 * picker.heapBytes();
     }
 
     /** The memory that blocks take once they are unpacked and indexed. */

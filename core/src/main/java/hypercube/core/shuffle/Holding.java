@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /** The tiles that an executor has fetched for a cell. Its cores share them, and their indexes if memory allows. */
 public final class Holding implements AutoCloseable {
     /** Packed blocks stay in memory only if there is also room to unpack them, which matters more. */
-    private static final int UNPACKING_FACTOR = 3;
+    private static final int UNPACKING_FACTOR = 2;
 
     /** What it takes to know of a block, wherever its bytes are. */
     private static final int BLOCK_BYTES = 120;

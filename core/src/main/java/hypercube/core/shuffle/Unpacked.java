@@ -13,27 +13,33 @@ import java.util.function.Supplier;
 
 /** Blocks as the join reads them. The first thread to need their rows or an index makes it for all. */
 final class Unpacked implements Join.Input {
-    private final List<Block> blocks;
-    private final Cargo cargo;
+    private final Supplier<Rows> source;
+    private final long atoms;
     private final Map<Object, Index[]> indexes = new ConcurrentHashMap<>();
     private Rows rows;
 
     Unpacked(List<Block> blocks, Cargo cargo) {
-        this.blocks = blocks;
-        this.cargo = cargo;
+        this.source = () -> BlockReader.read(blocks, cargo.columns(), cargo.atoms());
+        this.atoms = cargo.atoms();
+    }
+
+    /** Rows that were picked for one atom. */
+    Unpacked(Rows rows, int atom) {
+        this.source = () -> rows;
+        this.atoms = 1L << atom;
     }
 
     @Override
     public synchronized Rows rows() {
         if (rows == null) {
-            rows = BlockReader.read(blocks, cargo.columns(), cargo.atoms());
+            rows = source.get();
         }
         return rows;
     }
 
     @Override
     public boolean isSharedWith(int atom) {
-        return Query.has(cargo.atoms(), atom);
+        return Query.has(atoms, atom);
     }
 
     @Override

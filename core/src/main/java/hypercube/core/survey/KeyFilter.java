@@ -2,6 +2,7 @@ package hypercube.core.survey;
 
 import hypercube.core.tile.Hash;
 import java.io.Serializable;
+import java.util.List;
 
 /** A Bloom filter over the keys of one variable. A key's four bits share a word, so a probe is one memory access. */
 public final class KeyFilter implements Serializable {
@@ -13,9 +14,17 @@ public final class KeyFilter implements Serializable {
         words = new long[wordCount];
         for (int[] some : fingerprints) {
             for (int fingerprint : some) {
-                words[word(fingerprint)] |= bits(fingerprint);
+                add(fingerprint);
             }
         }
+    }
+
+    public static KeyFilter of(long[] keys) {
+        var filter = new KeyFilter(List.of(), 1 + keys.length / 4);
+        for (long key : keys) {
+            filter.add(fingerprint(key));
+        }
+        return filter;
     }
 
     /** Four keys to a word are enough for a large set. A small one gets more, since every false match is a row shipped. */
@@ -48,6 +57,17 @@ public final class KeyFilter implements Serializable {
             kept[at] = live[at] & ~dropped;
         }
         return kept;
+    }
+
+    /** Replaces each key by 0 if it may be in the set, and otherwise by another word. */
+    public void judge(long[] keys, int count) {
+        for (int i = 0; i < count; i++) {
+            keys[i] = missing(keys[i]);
+        }
+    }
+
+    private void add(int fingerprint) {
+        words[word(fingerprint)] |= bits(fingerprint);
     }
 
     private long missing(long key) {

@@ -121,7 +121,7 @@ public final class BlockReader {
         int width = in[at];
         long least = (long) BlockWriter.WORD.get(in, at + 1);
         int start = at + 1 + Long.BYTES;
-        long kept = width == Long.BYTES ? -1L : (1L << 8 * width) - 1;
+        long kept = BlockWriter.ones(width);
         for (int i = 0; i < rows && words != null; i++) {
             words[firstRow + i] = least + ((long) BlockWriter.WORD.get(in, start + i * width) & kept);
         }

@@ -51,6 +51,11 @@ public final class BlockWriter {
         return block;
     }
 
+    /** The bits of so many low bytes. */
+    static long ones(int width) {
+        return width == Long.BYTES ? -1L : (1L << 8 * width) - 1;
+    }
+
     private int write(Column column, int[] picks, int from, int count) {
         reserve(1 + count / 8 + 1);
         out[length++] = (byte) ((column.nulls() == null ? 0 : HAS_NULLS) | (column.heap() == null ? 0 : HAS_HEAP));

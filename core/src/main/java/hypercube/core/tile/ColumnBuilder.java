@@ -21,6 +21,14 @@ public final class ColumnBuilder {
         words[size++] = word;
     }
 
+    void addAll(long[] more, int count) {
+        if (size + count > words.length) {
+            reserve(Math.max(size + count, 2 * size));
+        }
+        System.arraycopy(more, 0, words, size, count);
+        size += count;
+    }
+
     public void addNull() {
         add(0);
         if (nulls == null) {

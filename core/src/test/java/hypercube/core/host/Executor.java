@@ -43,7 +43,7 @@ public final class Executor implements Join.Host, Memory {
             fetch(holding);
             Problem.Tuple tuple = tuple(join.cursors());
             for (Slice slice : slices) {
-                try (var run = new SliceRun(holding, slice, join)) {
+                try (var run = new SliceRun(holding, slice, join, 1)) {
                     while (run.next()) {
                         answer.merge(problem.digest(tuple), join.count(), Long::sum);
                     }

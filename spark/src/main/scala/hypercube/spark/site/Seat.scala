@@ -94,7 +94,7 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
         val start = System.nanoTime
         delivery.get.await(task, remap)
         fetchMillis = (System.nanoTime - start) / 1000000
-        slice = new SliceRun(delivery.get.holding, work.slice, join)
+        slice = new SliceRun(delivery.get.holding, work.slice, join, site.cores)
         rows = output.rows(slice)
       case pause: Answer.Wait =>
         Thread.sleep(pause.millis)

@@ -20,7 +20,7 @@ final class Site private (private val env: SparkEnv) {
   private val cache = new SplitCache(storage)
   private val rounds = new ConcurrentHashMap[Int, RoundSite]().asScala
   private val loader = Thread.currentThread.getContextClassLoader
-  private val cores = env.conf.getInt("spark.executor.cores", Runtime.getRuntime.availableProcessors)
+  private[site] val cores = env.conf.getInt("spark.executor.cores", Runtime.getRuntime.availableProcessors)
   private val passThreads = ExecutionContext.fromExecutorService(Executors.newFixedThreadPool(cores, daemons("pass")))
 
   /** For what only waits, such as connecting. */

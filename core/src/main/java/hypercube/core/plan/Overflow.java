@@ -1,0 +1,87 @@
+package hypercube.core.plan;
+
+import hypercube.core.join.Index;
+import hypercube.core.join.Parts;
+import hypercube.core.shuffle.Slice;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/**
+ * What it costs to join cells that are too large for memory. Sifting is cheap where a key has few rows in a region.
+ * Where it has many, a cell is better refined into pieces first, although each row is then in several.
+ */
+final class Overflow {
+    /**
+     * @param refinement by dimension
+     * @param slices of each piece, so that the first atom's rows in one leave room for the others'
+     * @param nanos of all cells, without their loops
+     */
+    record Way(int[] refinement, int slices, double nanos) {}
+
+    private static final double STREAM_NANOS = 6;
+    /** To set a row aside, unpack it and index it. */
+    private static final double TAKE_NANOS = 70;
+    /** An outer row is looked at again for each inner batch. */
+    private static final double REVISIT_NANOS = 30;
+
+    /** Of the memory, beside the packed blocks and with some to spare. */
+    private static final double ROOM = 0.6;
+
+    private static final int MAX_PIECES = 4096;
+
+    private final Odds odds;
+    private final Capacity capacity;
+    private final double roomBytes;
+    private final double[] rowBytes;
+
+    Overflow(Facts facts, Odds odds, Capacity capacity) {
+        this.odds = odds;
+        this.capacity = capacity;
+        this.roomBytes = ROOM * capacity.memoryBytes() / capacity.cores();
+        this.rowBytes = IntStream.range(0, facts.query().size())
+                .mapToDouble(atom -> facts.rowBytes(1L << atom) + Index.rowBytes(facts.query(), 1L << atom))
+                .toArray();
+    }
+
+    /** @param atoms in the order in which the join comes to them */
+    Way cheapest(Shares shares, int[] atoms) {
+        return Refinement.steps(shares, MAX_PIECES)
+                .map(refinement -> way(shares, refinement, atoms))
+                .min(Comparator.comparingDouble(Way::nanos))
+                .orElseThrow();
+    }
+
+    /** Follows one region through the loops over batches, with rows dealt to keys at random. */
+    private Way way(Shares shares, int[] refinement, int[] atoms) {
+        double[] cuts = shares.byVariable(refinement);
+        double[] keys = new double[cuts.length];
+        Arrays.setAll(keys, variable -> Math.max(1, odds.values(variable) / cuts[variable]));
+        double[] present = new double[keys.length];
+        Arrays.fill(present, 1);
+        double regions = shares.points() * Refinement.parts(shares.layout(), refinement);
+        double idleCores = capacity.cores() / Math.max(1, regions / capacity.machines());
+        double nanos = 0, turns = 1, slices = 1, firstRows = 0, left = roomBytes;
+        for (int depth = 0; depth < atoms.length; depth++) {
+            int atom = atoms[depth];
+            int party = shares.layout().partyOf(atom);
+            double tile = shares.tileRows(party) / Refinement.parts(shares.layout(), party, refinement);
+            double taken = tile * odds.rows(atom) / Math.max(1, shares.facts().rows(shares.atoms(party)));
+            for (int variable : odds.variables[atom]) {
+                taken *= present[variable];
+            }
+            double allowance = left * Slice.shareOfRoom(atoms.length - depth);
+            double batches = Math.ceil(Math.max(depth == 0 ? idleCores : 1, taken * rowBytes[atom] / allowance));
+            nanos += turns * (STREAM_NANOS * tile + TAKE_NANOS * taken);
+            turns *= batches;
+            left -= taken / batches * rowBytes[atom];
+            for (int variable : odds.variables[atom]) {
+                present[variable] *= -Math.expm1(-taken / batches / Math.max(1, keys[variable] * present[variable]));
+            }
+            slices = depth == 0 ? batches : slices;
+            firstRows = depth == 0 ? taken : firstRows;
+        }
+        nanos += REVISIT_NANOS * firstRows * turns / slices;
+        return new Way(refinement, (int) Math.min(Parts.COUNT, slices), regions * nanos);
+    }
+}

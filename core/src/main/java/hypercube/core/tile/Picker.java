@@ -1,0 +1,187 @@
+package hypercube.core.tile;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Collects some rows of block after block. It unpacks only the words that it is asked for. */
+public final class Picker {
+    private static final int MASKS = 0;
+    private static final int WEIGHTS = 1;
+    private static final int COLUMNS = 2;
+
+    private final int[] columns;
+    private final ColumnBuilder[] builders;
+    private ColumnBuilder weights;
+    private int size;
+
+    private BlockHeader header;
+    private byte[] in;
+    /** Where the block has its masks, its weights, and each column's words. */
+    private final int[] wordsAt;
+    /** By column, where its nulls and its bytes are, or -1. */
+    private final int[] nullsAt;
+
+    private final int[] heapAt;
+
+    /** The block's rows that are still wanted. */
+    private int[] picks = {};
+
+    private int count;
+    private long[] words = {};
+
+    public Picker(int[] columns) {
+        this.columns = columns;
+        this.builders = new ColumnBuilder[columns.length];
+        Arrays.setAll(builders, column -> new ColumnBuilder(0));
+        this.wordsAt = new int[COLUMNS + columns.length];
+        this.nullsAt = new int[columns.length];
+        this.heapAt = new int[columns.length];
+    }
+
+    /** Turns to a block, and picks the rows that serve the atom. */
+    public void open(Block block, int atom) {
+        ByteBuffer bytes = block.bytes().get();
+        header = block.header();
+        in = bytes.array();
+        count = header.rows();
+        if (picks.length < count) {
+            picks = new int[count];
+            words = new long[count];
+        }
+        for (int row = 0; row < count; row++) {
+            picks[row] = row;
+        }
+        locate(bytes.position());
+        if ((header.commonMask() >>> atom & 1) == 0) {
+            long[] masks = unpack(wordsAt[MASKS]);
+            for (int i = 0; i < count; i++) {
+                masks[i] = ~masks[i] >>> atom & 1;
+            }
+            keepZeros(masks);
+        }
+    }
+
+    public int picked() {
+        return count;
+    }
+
+    /** The words of the picked rows, or the lengths of wide values. The array is the caller's until the next call. */
+    public long[] words(int column) {
+        int place = 0;
+        while (columns[place] != column) {
+            place++;
+        }
+        return unpack(wordsAt[COLUMNS + place]);
+    }
+
+    /** Drops the picked rows whose verdict is not 0. */
+    public void keepZeros(long[] verdicts) {
+        int kept = 0;
+        for (int i = 0; i < count; i++) {
+            picks[kept] = picks[i];
+            kept += (int) (~(verdicts[i] | -verdicts[i]) >>> 63);
+        }
+        count = kept;
+    }
+
+    /** Adds the picked rows to those that it has. */
+    public void take() {
+        if (weights == null && header.weight() != header.rows()) {
+            weights = new ColumnBuilder(size);
+            for (int row = 0; row < size; row++) {
+                weights.add(1);
+            }
+        }
+        if (weights != null) {
+            weights.addAll(unpack(wordsAt[WEIGHTS]), count);
+        }
+        for (int place = 0; place < columns.length; place++) {
+            if (nullsAt[place] < 0 && heapAt[place] < 0) {
+                builders[place].addAll(unpack(wordsAt[COLUMNS + place]), count);
+            } else {
+                takeOneByOne(place);
+            }
+        }
+        size += count;
+    }
+
+    /** Of the rows that it has taken. */
+    public int size() {
+        return size;
+    }
+
+    public long heapBytes() {
+        long bytes = 0;
+        for (ColumnBuilder builder : builders) {
+            bytes += builder.heapBytes();
+        }
+        return bytes;
+    }
+
+    /** Ends its use. */
+    public Rows rows() {
+        var built = new Column[Arrays.stream(columns).max().orElse(-1) + 1];
+        for (int place = 0; place < columns.length; place++) {
+            built[columns[place]] = builders[place].build();
+            builders[place] = null;
+        }
+        return new Rows(
+                size, built, null, weights == null ? null : weights.build().words());
+    }
+
+    private void locate(int start) {
+        int at = wordsAt[MASKS] = start + BlockHeader.BYTES;
+        at = wordsAt[WEIGHTS] = after(at);
+        at = after(at);
+        for (int place = 0; place < columns.length; place++) {
+            int flags = in[at++];
+            nullsAt[place] = (flags & BlockWriter.HAS_NULLS) == 0 ? -1 : at;
+            int lengths = wordsAt[COLUMNS + place] = nullsAt[place] < 0 ? at : at + (header.rows() + 7) / 8;
+            at = after(lengths);
+            heapAt[place] = (flags & BlockWriter.HAS_HEAP) == 0 ? -1 : at;
+            for (int row = 0; heapAt[place] >= 0 && row < header.rows(); row++) {
+                at += (int) word(lengths, row);
+            }
+        }
+        if (at != start + header.length() - Long.BYTES) {
+            throw new CorruptBlockException("A block does not hold what its header says: " + header);
+        }
+    }
+
+    private void takeOneByOne(int place) {
+        int at = wordsAt[COLUMNS + place];
+        int offset = heapAt[place];
+        for (int i = 0, passed = 0; i < count; i++) {
+            int row = picks[i];
+            for (; offset >= 0 && passed < row; passed++) {
+                offset += (int) word(at, passed);
+            }
+            if (nullsAt[place] >= 0 && (in[nullsAt[place] + row / 8] >> row % 8 & 1) != 0) {
+                builders[place].addNull();
+            } else if (offset >= 0) {
+                builders[place].add(in, offset, (int) word(at, row));
+            } else {
+                builders[place].add(word(at, row));
+            }
+        }
+    }
+
+    private int after(int at) {
+        return at + 1 + Long.BYTES + header.rows() * in[at];
+    }
+
+    private long[] unpack(int at) {
+        int width = in[at];
+        long least = (long) BlockWriter.WORD.get(in, at + 1);
+        long kept = BlockWriter.ones(width);
+        for (int i = 0, start = at + 1 + Long.BYTES; i < count; i++) {
+            words[i] = least + ((long) BlockWriter.WORD.get(in, start + picks[i] * width) & kept);
+        }
+        return words;
+    }
+
+    private long word(int at, int row) {
+        long distance = (long) BlockWriter.WORD.get(in, at + 1 + Long.BYTES + row * in[at]);
+        return (long) BlockWriter.WORD.get(in, at + 1) + (distance & BlockWriter.ones(in[at]));
+    }
+}
