@@ -91,7 +91,9 @@ private object Haul {
     val tupleBytes = 8.0 * (2 + envelope.columns.size)
     val worthBytes = tupleBytes * math.max(AlwaysFewTuples, savedNanos / slots / (GatherNanos + SiftNanos * members))
     val tuples = draft.plan.fold(0.0)(_.tuples)
-    if (tuples * tupleBytes > math.min(worthBytes, roomBytes(members)) && !tuning.means.eager) {
+    // Forecasts are rough, and a haul that overflows wastes one round where one that fits saves many.
+    val riskedBytes = roomBytes(members) * math.min(members, Grace)
+    if (tuples * tupleBytes > math.min(worthBytes, riskedBytes) && !tuning.means.eager) {
       throw new NotWorthIt(f"about $tuples%,.0f tuples are too many to sift")
     }
     math.min(roomBytes(members), Grace * worthBytes).toLong
