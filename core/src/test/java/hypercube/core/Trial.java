@@ -54,7 +54,8 @@ final class Trial {
         SHARED_LANE,
         SPREAD_ATOM,
         COUNTED_ROWS,
-        PIECEWISE
+        PIECEWISE,
+        SIFTED_SLICES
     }
 
     static final Set<Feature> SWITCHED = EnumSet.range(Feature.FOLDING, Feature.TINY_MEMORY);
@@ -235,6 +236,7 @@ final class Trial {
                 Feature.FOLDING,
                 plan.grid().cells().stream().anyMatch(cell -> cell.regions().size() > 1));
         note(Feature.PIECEWISE, plan.piecewise());
+        note(Feature.SIFTED_SLICES, plan.order().division().sifted());
         note(
                 Feature.COUNTED_ROWS,
                 !Arrays.equals(

@@ -44,9 +44,17 @@ final class Overflow {
                 .toArray();
     }
 
-    /** @param atoms in the order in which the join comes to them */
-    Way cheapest(Shares shares, int[] atoms) {
+    /**
+     * @param atoms in the order in which the join comes to them
+     * @param forRecovery a cell is refined in one way only, so pieces must be at least as fine as this
+     */
+    Way cheapest(Shares shares, int[] atoms, int[] forRecovery) {
+        double fewest = Refinement.parts(shares.layout(), forRecovery);
         return Refinement.steps(shares, MAX_PIECES)
+                .filter(refinement -> {
+                    double pieces = Refinement.parts(shares.layout(), refinement);
+                    return pieces == 1 || pieces >= fewest;
+                })
                 .map(refinement -> way(shares, refinement, atoms))
                 .min(Comparator.comparingDouble(Way::nanos))
                 .orElseThrow();

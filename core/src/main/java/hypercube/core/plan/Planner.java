@@ -75,7 +75,7 @@ public final class Planner {
         best = best.tuned();
         Shares shares = best.shares();
         JoinOrder order = ordering.best(shares);
-        Overflow.Way way = fits(shares) ? null : overflow.cheapest(shares, order.atoms(query));
+        Overflow.Way way = fits(shares) ? null : overflow.cheapest(shares, order.atoms(query), forRecovery(shares));
         boolean piecewise = way != null && Refinement.parts(shares.layout(), way.refinement()) > 1;
         return new Plan(
                 query,
@@ -178,7 +178,8 @@ public final class Planner {
                 capacity.machines() * Math.min(4.0, shares.layout().parties().size());
         double indexing = fits(shares)
                 ? Walk.INDEX_NANOS * shares.indexed() + VISIT_NANOS * shares.visits()
-                : overflow.cheapest(shares, ordering.atoms()).nanos();
+                : overflow.cheapest(shares, ordering.atoms(), forRecovery(shares))
+                        .nanos();
         return (capacity.machines() > 1 ? SHIP_NANOS : LOCAL_SHIP_NANOS) * shares.rows()
                 + indexing
                 + ordering.loopNanos(shares)
