@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  */
 record Claim(int share, int limit) {
     static final int UNLIMITED = 1_000_000;
+    static final Claim NONE = new Claim(0, 0);
 
     /**
      * Busy gateways share equally, and what does not divide stays where it is. The poorest asks without limit, so that

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
@@ -36,6 +37,9 @@ public final class ExecutorPool implements Workers {
     /** Executors that nobody has held for this long are on machines that are down. */
     private static final Duration MISSING = Duration.ofSeconds(20);
 
+    /** A busy gateway that has been gone for longer leaves nothing to inherit: its clients have not come. */
+    private static final Duration BEQUEST = Duration.ofSeconds(20);
+
     private static final Duration REMINDER = Duration.ofSeconds(3);
 
     private final String name;
@@ -43,6 +47,8 @@ public final class ExecutorPool implements Workers {
     private final int configuredMachines;
     private final Peers peers;
     private final Moment lastQuery = new Moment();
+    private final Moment lastRival = Moment.longAgo();
+    private final Moment lastHeir = new Moment();
     private final Moment lastShared = Moment.longAgo();
     private final Moment lastIdle = new Moment();
     private final Moment lastArrival = Moment.longAgo();
@@ -50,6 +56,8 @@ public final class ExecutorPool implements Workers {
     private final Moment lastWhole = new Moment();
     private final Moment lastWithinShare = new Moment();
     private final Moment lastAsked = new Moment();
+
+    private final AtomicBoolean expecting = new AtomicBoolean();
 
     private volatile Master master;
     private volatile Demand mine;
@@ -112,31 +120,44 @@ public final class ExecutorPool implements Workers {
         return machines * coresEach;
     }
 
+    @Override
+    public void expect() {
+        expecting.set(true);
+    }
+
     private void adjust(Desk desk) {
         peers.ask();
         List<Demand> others = peers.answering();
         boolean rivals = others.stream().anyMatch(Demand::busy);
-        if (!desk.queries().live().isEmpty() || master.hasJobs()) {
+        lastRival.markIf(rivals);
+        if (expecting.getAndSet(false) || !desk.queries().live().isEmpty() || master.hasJobs()) {
             lastQuery.markIf(true);
             lastShared.markIf(rivals && mine.held() > 0 && lastIdle.olderThan(GAP));
         }
         observe(!lastQuery.olderThan(GAP) || !lastShared.olderThan(SHARED_GAP), others);
 
-        Claim claim = mine.busy()
-                ? Claim.of(mine, others, machines)
-                : rivals || lastQuery.olderThan(linger) ? new Claim(0, 0) : new Claim(machines, limit);
+        Claim claim = mine.busy() ? Claim.of(mine, others, machines) : rivals ? Claim.NONE : idleClaim(others);
         boolean idlePeerHolds = others.stream().anyMatch(other -> !other.busy() && other.held() > 0);
         lastPromise.markIf(limit < Math.max(1, claim.share()) || idlePeerHolds);
         settled = mine.held() >= Math.max(1, claim.share())
                 || lastIdle.olderThan(GATHERING)
                 || lastPromise.olderThan(GATHERING)
-                || lastArrival.after(lastIdle) && lastArrival.olderThan(ARRIVALS);
+                || (lastArrival.after(lastIdle) || lastArrival.after(lastPromise)) && lastArrival.olderThan(ARRIVALS);
         if (claim.limit() != limit || lastAsked.olderThan(REMINDER)) {
             // A master that has just taken over has forgotten the limit.
             lastAsked.markIf(true);
             limit = master.limit(claim.limit()) ? claim.limit() : limit;
         }
         shrinkTo(claim.share(), desk);
+    }
+
+    /** If a busy gateway has vanished, the one that its clients will try next starts executors before they come. */
+    private Claim idleClaim(List<Demand> others) {
+        if (!lastRival.olderThan(BEQUEST) && peers.isFirst() && others.stream().allMatch(other -> other.held() == 0)) {
+            lastHeir.markIf(true);
+            return new Claim(machines, Claim.UNLIMITED);
+        }
+        return lastQuery.olderThan(linger) && lastHeir.olderThan(linger) ? Claim.NONE : new Claim(machines, limit);
     }
 
     private void observe(boolean busy, List<Demand> others) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** The other gateways, as they last answered. Asking never waits, so a frozen one holds nobody up. */
 final class Peers {
@@ -54,10 +55,18 @@ final class Peers {
 
     /** Those that have answered lately. */
     List<Demand> answering() {
-        return heard.values().stream()
-                .filter(last -> System.nanoTime() - last.nanos() < PATIENCE.toNanos())
-                .map(Heard::demand)
-                .filter(demand -> !demand.name().equals(self))
-                .toList();
+        return heardLately().filter(demand -> !demand.name().equals(self)).toList();
+    }
+
+    /** Whether this gateway is listed before all others that answer. */
+    boolean isFirst() {
+        return heardLately().limit(1).anyMatch(demand -> demand.name().equals(self));
+    }
+
+    private Stream<Demand> heardLately() {
+        return addresses.stream()
+                .map(heard::get)
+                .filter(last -> last != null && System.nanoTime() - last.nanos() < PATIENCE.toNanos())
+                .map(Heard::demand);
     }
 }

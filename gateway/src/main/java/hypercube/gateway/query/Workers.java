@@ -13,6 +13,9 @@ public interface Workers {
 
     int cores();
 
+    /** Queries are about to come, so executors may be fetched already. */
+    default void expect() {}
+
     /** The driver's own process, in the embedded mode. */
     record Local(int cores) implements Workers {
         @Override

@@ -85,6 +85,7 @@ final class QueryProcedures {
     private static Answer check(Call call) throws Exception {
         Dataset<Row> query = QueryText.analyse(call.session(), call.text("sql"));
         if (call.flag("expect")) {
+            call.desk().workers().expect();
             Run.onlyPlanning(call.session().sparkContext(), () -> Hypercube.expect(query));
         }
         return Answer.row("columns STRING", query.schema().toDDL());
