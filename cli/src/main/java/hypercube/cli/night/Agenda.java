@@ -23,7 +23,8 @@ import java.util.stream.Stream;
  * might be the longest of all, so it is tried at once.
  *
  * <p>Where queries of one shape share a round, the first runs it and the others would only wait. So every shape's
- * first goes before all else, and the rest of a shape last, until one of them is done.
+ * first goes before all else, and the rest of a shape last, until one of them is done. Only one gateway has that round, so
+ * a shape stays in the session that began it.
  */
 final class Agenda {
     private enum Line {
@@ -45,6 +46,7 @@ final class Agenda {
 
     private static final class Experience {
         Instant firstStart;
+        int session;
         int finished;
         double seconds;
 
@@ -88,12 +90,13 @@ final class Agenda {
         }
     }
 
-    synchronized Optional<Task> start() {
+    /** Empty if nothing is left for a lane of that session. */
+    synchronized Optional<Task> start(int session) {
         var now = clock.instant();
-        var ready = ready();
+        var ready = ready(session);
         return quickest(ready)
-                .map(item -> begin(item, Line.EXPRESS, now))
-                .or(() -> longest(ready, now).map(item -> begin(item, Line.LONGEST_FIRST, now)));
+                .map(item -> begin(item, Line.EXPRESS, session, now))
+                .or(() -> longest(ready, now).map(item -> begin(item, Line.LONGEST_FIRST, session, now)));
     }
 
     synchronized void finish(Task task) {
@@ -120,15 +123,18 @@ final class Agenda {
         return OptionalDouble.of(needed == 0 ? 1 : spent / (spent + needed));
     }
 
-    private List<Item> ready() {
+    private List<Item> ready(int session) {
         Stream<Predicate<Experience>> stages = rounds == Rounds.SHARED
-                ? Stream.of(shape -> shape.firstStart == null, shape -> shape.finished > 0)
-                : Stream.of();
+                ? Stream.of(
+                        shape -> shape.firstStart == null,
+                        shape -> shape.session == session && shape.finished > 0,
+                        shape -> shape.session == session)
+                : Stream.of(shape -> true);
         return stages.map(stage ->
                         waiting.stream().filter(item -> stage.test(item.shape)).toList())
                 .filter(items -> !items.isEmpty())
                 .findFirst()
-                .orElse(waiting);
+                .orElse(List.of());
     }
 
     /** Empty if the express line is full, or no query is known to be quicker than most. */
@@ -157,11 +163,12 @@ final class Agenda {
         return Comparator.comparingInt(item -> item.turns.getOrDefault(line, 0));
     }
 
-    private Task begin(Item item, Line line, Instant now) {
+    private Task begin(Item item, Line line, int session, Instant now) {
         waiting.remove(item);
         running.put(item.task.name(), item);
         item.line = line;
         item.start = now;
+        item.shape.session = session;
         item.turns.merge(line, 1, Integer::sum);
         item.shape.firstStart = item.shape.firstStart == null ? now : item.shape.firstStart;
         return item.task;

@@ -160,6 +160,8 @@ public final class Night {
                 : tasks.size();
         long useful = Math.min(1 + (cluster.machines() - 1) / MACHINES_PER_GATEWAY, 1 + rounds / ROUNDS_PER_GATEWAY);
         var sessions = gateways.spreadOver(terms.gateways().orElse((int) useful));
+        // They share the executors out while they are set up. Once one has queries, it can let none go.
+        Background.forEach(sessions, sessions.size(), session -> session.withFailover(Gateway::capacity));
         int wanted = Math.max(cluster.cores(), FEWEST_IN_FLIGHT)
                 + (terms.rounds() == Agenda.Rounds.SHARED ? WAITING_FOR_A_ROUND : 0);
         int inFlight = terms.inFlight().orElse(Math.min(wanted, MOST_IN_FLIGHT_PER_GATEWAY * sessions.size()));
@@ -194,7 +196,8 @@ public final class Night {
 
     private static void work(Agenda agenda, Runner runner, List<Gateways> lanes) {
         Background.forEach(lanes, lanes.size(), session -> {
-            for (Optional<Task> next; runner.halt().isEmpty() && (next = agenda.start()).isPresent(); ) {
+            int number = lanes.indexOf(session);
+            for (Optional<Task> next; runner.halt().isEmpty() && (next = agenda.start(number)).isPresent(); ) {
                 runner.run(next.get(), session);
                 agenda.finish(next.get());
             }

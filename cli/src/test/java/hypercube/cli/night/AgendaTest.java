@@ -17,9 +17,9 @@ class AgendaTest {
     void anAnalystWithManyQueriesWaitsForTheOthersTurns() {
         var agenda = agendaOf(1, "greedy/a 1", "greedy/a 2", "greedy/a 3", "modest/a 4", "shy/a 5");
         var analysts =
-                Stream.generate(() -> agenda.start().orElseThrow().analyst()).limit(5);
+                Stream.generate(() -> agenda.start(0).orElseThrow().analyst()).limit(5);
         assertEquals(List.of("greedy", "modest", "shy", "greedy", "greedy"), analysts.toList());
-        assertTrue(agenda.start().isEmpty());
+        assertTrue(agenda.start(0).isEmpty());
     }
 
     @Test
@@ -34,7 +34,7 @@ class AgendaTest {
     @Test
     void aShapeThatIsStillRunningCountsAsAtLeastThatLong() {
         var agenda = agendaOf(1, "x/slow 1", "x/quick 1", "x/quick 2", "x/slow 2");
-        agenda.start();
+        agenda.start(0);
         runFor(1, agenda);
         now = now.plusSeconds(10);
         assertEquals("slow 2", runFor(1, agenda));
@@ -45,7 +45,7 @@ class AgendaTest {
         var agenda = agendaOf(3, "x/slow 1", "x/quick 1", "x/slow 2", "x/slow 3", "x/slow 4", "x/quick 2", "x/quick 3");
         runFor(50, agenda);
         runFor(1, agenda);
-        var next = Stream.generate(() -> agenda.start().orElseThrow().sql()).limit(3);
+        var next = Stream.generate(() -> agenda.start(0).orElseThrow().sql()).limit(3);
         assertEquals(List.of("quick 2", "slow 2", "slow 3"), next.toList());
     }
 
@@ -60,9 +60,20 @@ class AgendaTest {
     void whereRoundsAreSharedNoLaneWaitsForOneWhileThereIsOtherWork() {
         rounds = Agenda.Rounds.SHARED;
         var agenda = agendaOf(2, "x/slow 1", "x/slow 2", "x/quick 1", "x/quick 2");
-        assertEquals("slow 1", agenda.start().orElseThrow().sql());
+        assertEquals("slow 1", agenda.start(0).orElseThrow().sql());
         assertEquals("quick 1", runFor(1, agenda));
         assertEquals("quick 2", runFor(1, agenda));
+        assertEquals("slow 2", runFor(1, agenda));
+    }
+
+    @Test
+    void aSharedRoundsQueriesStayInTheSessionThatBeganIt() {
+        rounds = Agenda.Rounds.SHARED;
+        var agenda = agendaOf(2, "x/slow 1", "x/slow 2", "x/quick 1", "x/quick 2");
+        assertEquals("slow 1", runFor(50, agenda));
+        assertEquals("quick 1", agenda.start(1).orElseThrow().sql());
+        assertEquals("quick 2", agenda.start(1).orElseThrow().sql());
+        assertTrue(agenda.start(1).isEmpty());
         assertEquals("slow 2", runFor(1, agenda));
     }
 
@@ -92,7 +103,7 @@ class AgendaTest {
     }
 
     private String runFor(int seconds, Agenda agenda) {
-        var task = agenda.start().orElseThrow();
+        var task = agenda.start(0).orElseThrow();
         now = now.plusSeconds(seconds);
         agenda.finish(task);
         return task.sql();
