@@ -107,11 +107,15 @@ class Nights:
         data = engine.data_for(system, options)
         self.first_version = system.load(data)
         self.waits, self.asked = [], itertools.count()
-        self.transfers = f"{data}/transfers"
+        self.renewal = [f"transfers={data}/transfers"]
         if options.day_load or options.loads_beside:
             self.today = system.make_once(f"{data}-today", "query", f"SELECT * FROM transfers WHERE {TODAY}")
+        else:
+            nothing = system.make_once(f"{data}-none", "query", "SELECT * FROM transfers LIMIT 0")
+            self.renewal = ["--append", f"transfers={nothing}"]
         if options.day_load:
-            self.transfers = system.make_once(f"{data}-earlier", "query", f"SELECT * FROM transfers WHERE NOT {TODAY}")
+            earlier = system.make_once(f"{data}-earlier", "query", f"SELECT * FROM transfers WHERE NOT {TODAY}")
+            self.renewal = [f"transfers={earlier}"]
 
     def time(self, name, *words, runs=None, **how):
         numbers = range(runs or self.options.runs)
@@ -124,7 +128,7 @@ class Nights:
             if getattr(self.options, option):
                 words += (f"--{option}", getattr(self.options, option))
         self.warm_up(self.options.warm_up, *words)
-        version = self.system.run("load", f"transfers={self.transfers}")["version"]
+        version = self.system.run("load", *self.renewal)["version"]
         doomed = victim and machine.choose(self.system, self.options, victim)
         out = self.record.folder / name
         start = time.monotonic()
