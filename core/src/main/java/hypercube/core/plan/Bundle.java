@@ -38,8 +38,7 @@ final class Bundle {
      * together, as long as that gives none more points, or more tiles of any party, than another already has.
      */
     static List<Bundle> pack(Collection<Bundle> bundles, int[] mostTiles, IntUnaryOperator partyOf) {
-        int mostPoints =
-                bundles.stream().mapToInt(bundle -> bundle.points.size()).max().orElseThrow();
+        int mostPoints = mostPoints(bundles);
         List<Bundle> packed = new ArrayList<>();
         for (Bundle next : bundles.stream()
                 .sorted(Comparator.comparingInt(bundle -> -bundle.points.size()))
@@ -53,6 +52,10 @@ final class Bundle {
             }
         }
         return packed.size() <= WORTH_PACKING * bundles.size() ? packed : List.copyOf(bundles);
+    }
+
+    static int mostPoints(Collection<Bundle> bundles) {
+        return bundles.stream().mapToInt(bundle -> bundle.points.size()).max().orElseThrow();
     }
 
     private Bundle and(Bundle other) {

@@ -27,10 +27,10 @@ final class Layout {
     }
 
     /**
-     * At one share of the folded dimension: the cells, each point's cell, and by party the most and the mean tiles that
-     * one reads.
+     * At one share of the folded dimension: the cells, each point's cell, the most points that one has, and by
+     * party the most and the mean tiles that one reads.
      */
-    record Folding(int cells, int[] cellOf, int[] mostTiles, double[] meanTiles) {}
+    record Folding(int cells, int[] cellOf, int mostPoints, int[] mostTiles, double[] meanTiles) {}
 
     private final Query query;
     private final List<Dimension> dimensions;
@@ -174,7 +174,8 @@ final class Layout {
             Arrays.setAll(mostTiles, party -> Math.max(mostTiles[party], counts[party]));
         }
         List<Bundle> cells = Bundle.pack(alike.values(), mostTiles, owner);
-        var folding = new Folding(cells.size(), new int[count], mostTiles, new double[parties.size()]);
+        var folding = new Folding(
+                cells.size(), new int[count], Bundle.mostPoints(cells), mostTiles, new double[parties.size()]);
         for (int cell = 0; cell < cells.size(); cell++) {
             int[] counts = cells.get(cell).tileCounts(parties.size(), owner);
             Arrays.setAll(folding.meanTiles, party -> folding.meanTiles[party] + (double) counts[party] / cells.size());

@@ -168,7 +168,8 @@ public final class Planner {
         double work = workNanos(shares);
         double busiest = shares.load() / shares.rows();
         double waves = Math.ceil((double) shares.cells() / capacity.machines());
-        double time = work * busiest * waves + work / capacity.machines() * (capacity.queries() - 0.75);
+        double time = work * Math.max(busiest, shares.mostPoints()) * waves
+                + work / capacity.machines() * (capacity.queries() - 0.75);
         double exposed = capacity.machines() >= 3 && busiest > MOST_IN_ONE_CELL ? 1000 * busiest : 1;
         return time * exposed;
     }

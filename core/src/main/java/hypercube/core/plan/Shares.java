@@ -49,6 +49,11 @@ record Shares(Facts facts, Layout layout, int[] shares) {
         return load;
     }
 
+    /** The fraction of all points that one cell has at most. */
+    double mostPoints() {
+        return (layout.core() == 0 ? 1.0 : layout.folding(shares[0]).mostPoints()) / points();
+    }
+
     double rows() {
         return parties().mapToDouble(this::rows).sum();
     }
