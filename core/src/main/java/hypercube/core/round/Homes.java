@@ -45,11 +45,8 @@ final class Homes {
                 .mapToLong(Lot::rows)
                 .sum();
         boolean orphaned = !cluster.executors().contains(seat.sealer.executor());
-        if (rows == 0
-                || orphaned
-                        && rows
-                                <= slack.forHelpFrom(worker.executor())
-                                        - slack.seats().orphanedRows()) {
+        long affordable = slack.forHelpFrom(worker.executor()) - slack.seats().orphanedRows();
+        if (rows == 0 || orphaned && rows <= affordable) {
             return false;
         }
         Optional<String> home = lots.stream()

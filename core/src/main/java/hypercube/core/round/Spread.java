@@ -37,11 +37,14 @@ record Spread(Placement.Cluster cluster, Slack slack, Roster roster) {
         if (slack.covers(executor, lot)) {
             return cluster.crawls(executor) && cluster.executors().stream().anyMatch(this::isFreshAndFit);
         }
+        // Once a loss has used up the cover, there is none to keep, and speed comes first.
+        return roster.doubts(executor) || (!roster.hasLost() || slack.coversAnyLoss()) && anotherIsCovered(lot);
+    }
+
+    private boolean anotherIsCovered(Lot lot) {
         Set<String> executors = cluster.executors();
-        return roster.doubts(executor)
-                || executors.size() >= SAFE_EXECUTORS
-                        && slack.covers(
-                                Collections.min(executors, Comparator.comparingLong(slack.ledger()::exposure)), lot);
+        return executors.size() >= SAFE_EXECUTORS
+                && slack.covers(Collections.min(executors, Comparator.comparingLong(slack.ledger()::exposure)), lot);
     }
 
     private boolean isFreshAndFit(String executor) {
