@@ -9,13 +9,14 @@ import itertools
 import statistics
 import sys
 import time
+from pathlib import Path
 
 import engine
 import machine
 
 
 def add_options(parser):
-    parser.add_argument("--query", default="01", metavar="PREFIX", help="which reference query (default: 01)")
+    parser.add_argument("--query", default="01", help="a reference query's prefix, or a file (default: 01)")
     parser.add_argument("--faults", nargs="+", choices=machine.SIGNALS, default=list(machine.SIGNALS))
     parser.add_argument("--at", nargs="+", type=int, default=[25, 50, 80], metavar="PERCENT")
     parser.add_argument("--warm-up", metavar="PREFIX", help="a shorter query to run after each fault, to save time")
@@ -50,9 +51,7 @@ def measure(options, record):
 class Runs:
     def __init__(self, system, options, record):
         self.system, self.record = system, record
-        self.file, self.warm_up = (
-            next(engine.QUERIES.glob(f"{prefix}*.sql")) for prefix in (options.query, options.warm_up or options.query)
-        )
+        self.file, self.warm_up = query_file(options.query), query_file(options.warm_up or options.query)
         self.overruns = []
 
     def time(self, name, strike=None, after_seconds=0):
@@ -69,6 +68,10 @@ class Runs:
         self.overruns.append(report["shuffled_rows"] / max(report["estimated_rows"], 1))
         print(f"{name:20} {report['seconds'][0]:8.1f} s, shuffled / estimate {self.overruns[-1]:.2f}")
         return report["seconds"][0]
+
+
+def query_file(name):
+    return Path(name) if name.endswith(".sql") else next(engine.QUERIES.glob(f"{name}*.sql"))
 
 
 def await_start(out, query):
