@@ -5,5 +5,5 @@ JOIN transfers t2 ON t2.src = t1.dst AND t2.ts > t1.ts
 JOIN transfers t3 ON t3.src = t2.dst AND t3.ts > t2.ts
 JOIN transfers t4 ON t4.src = t3.dst AND t4.ts > t3.ts
 JOIN transfers t5 ON t5.src = t4.dst AND t5.dst = t1.src AND t5.ts > t4.ts
-WHERE t1.amount >= 50 AND t2.amount >= 50 AND t3.amount >= 50
-  AND t4.amount >= 50 AND t5.amount >= 50
+WHERE t1.amount >= 30 AND t2.amount >= 30 AND t3.amount >= 30
+  AND t4.amount >= 30 AND t5.amount >= 30

@@ -1,6 +1,8 @@
 package hypercube.core.join;
 
 import java.io.Serializable;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Some of a cell's work. The rows of the first atom fall into classes by their hash or that of a key, and a slice takes a range of those.
@@ -11,6 +13,15 @@ public record Parts(int from, int to) implements Serializable {
 
     public static final int COUNT = 1 << BITS;
     public static final Parts ALL = new Parts(0, COUNT);
+
+    /** Into so many even ranges, or as many as there are classes. */
+    public List<Parts> divide(int most) {
+        int size = to - from;
+        int count = Math.min(most, size);
+        return IntStream.range(0, count)
+                .mapToObj(at -> new Parts(from + at * size / count, from + (at + 1) * size / count))
+                .toList();
+    }
 
     /** 0 if a sifted division puts a row with this hash here, and otherwise 1. */
     public long excludes(long hash) {

@@ -1,5 +1,6 @@
 package hypercube.core.round;
 
+import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
 
@@ -85,7 +86,9 @@ final class Dealer {
 
     /** Has several executors each take a part of the lot and fetch only that, if it adds no more than these rows. */
     void cut(Lot lot, long extraRows) {
-        int pieces = lots.cut(lot, extraRows, seats.workers().size());
+        Collection<Worker> workers = seats.workers().values();
+        int takers = (int) workers.stream().map(Worker::executor).distinct().count();
+        int pieces = lots.cut(lot, extraRows, takers, workers.size() / takers);
         if (pieces > 1) {
             events.note("Cell %d is cut into %d parts".formatted(lot.cell, pieces));
         }
@@ -100,7 +103,7 @@ final class Dealer {
                 && cluster.hasSlotsToSpare()) {
             Lot lot = lots.unattended().iterator().next();
             if (!lot.fetched) {
-                long affordable = slack.forCuttingLastWave();
+                long affordable = slack.beyondCover();
                 cut(lot, roster.hasLost() ? affordable : Math.min(affordable, slack.spare()));
             }
         }

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The work of a round that no attempt has yet taken, by the tiles that it needs. */
 final class Lots {
@@ -44,12 +44,9 @@ final class Lots {
             Lot lot = add(index, cell);
             cellRows[index] = lot.rows();
             // Each slice of a cell that does not fit reads its tiles again, so there are no more than need be.
-            int count = plan.siftings() > 0 ? plan.siftings() : Math.min(Parts.COUNT, slicesPerCell);
+            List<Parts> slices = Parts.ALL.divide(plan.siftings() > 0 ? plan.siftings() : slicesPerCell);
             for (Cell piece : pieces) {
-                for (int at = 0; at < count; at++) {
-                    var parts = new Parts(at * Parts.COUNT / count, (at + 1) * Parts.COUNT / count);
-                    lot.waiting.add(new Slice(piece, parts, pieces.size() > 1));
-                }
+                slices.forEach(parts -> lot.waiting.add(new Slice(piece, parts, pieces.size() > 1)));
             }
             review(lot);
         }
@@ -106,30 +103,45 @@ final class Lots {
      * Moves a lot's waiting slices to smaller lots that each fetch a part of its tiles, and together at most
      * {@code extraRows} beyond what is owed. Whoever works in it keeps one part. Returns how many parts there are.
      *
-     * <p>The finer the cut, the more often a tile is fetched. If a lot for each piece is too dear, neighbouring pieces
-     * stay together, in two lots for each of the {@code takers} or as many as can be afforded.
+     * @param takers executors, each of so many {@code cores}
      */
-    int cut(Lot lot, long extraRows, int takers) {
+    int cut(Lot lot, long extraRows, int takers, int cores) {
         Map<Cell, List<Parts>> pieces = waitingPieces(lot);
-        List<Cell> inOrder = List.copyOf(pieces.keySet());
-        for (int count = inOrder.size(); count > 1; count = count > 2 * takers ? 2 * takers : count / 2) {
-            List<List<Cell>> groups = divide(inOrder, count);
-            int staying = lot.workers > 0 ? 1 : 0;
-            long rows = groups.stream()
-                    .skip(staying)
-                    .mapToLong(group -> totals.rows().sum(union(group).tiles()))
-                    .sum();
-            if (rows - (staying > 0 ? 0 : lot.rows()) <= extraRows) {
-                lot.waiting.clear();
-                for (int at = 0; at < count; at++) {
-                    List<Cell> group = groups.get(at);
-                    fill(at < staying ? lot : add(lot.cell, union(group)), group, pieces);
-                }
-                review(lot);
-                return count;
-            }
+        int staying = lot.workers > 0 ? 1 : 0;
+        long owed = staying > 0 ? 0 : lot.rows();
+        List<List<Slice>> shares = Cut.quickestFirst(pieces.size(), takers)
+                .map(cut -> cut.of(pieces))
+                .filter(some -> rows(some.stream().skip(staying)) - owed <= extraRows)
+                .findFirst()
+                .orElse(List.of());
+        if (shares.size() < 2) {
+            return 1;
         }
-        return 1;
+        lot.waiting.clear();
+        for (int at = 0; at < shares.size(); at++) {
+            Lot part = at < staying ? lot : add(lot.cell, union(shares.get(at)));
+            fill(part, shares.get(at), cores);
+            part.lost = lot.lost;
+            review(part);
+        }
+        review(lot);
+        return shares.size();
+    }
+
+    /** Every core gets a slice. */
+    private static void fill(Lot lot, List<Slice> share, int cores) {
+        boolean piecewise =
+                lot.fetched || share.stream().map(Slice::cell).distinct().count() > 1;
+        for (Slice slice : share) {
+            slice.parts()
+                    .divide((cores - 1) / share.size() + 1)
+                    .forEach(parts -> lot.waiting.add(new Slice(slice.cell(), parts, piecewise)));
+        }
+    }
+
+    private long rows(Stream<List<Slice>> shares) {
+        return shares.mapToLong(share -> totals.rows().sum(union(share).tiles()))
+                .sum();
     }
 
     private Map<Cell, List<Parts>> waitingPieces(Lot lot) {
@@ -143,23 +155,11 @@ final class Lots {
         return pieces;
     }
 
-    private void fill(Lot part, List<Cell> group, Map<Cell, List<Parts>> waiting) {
-        boolean piecewise = group.size() > 1 || part.fetched;
-        for (Cell piece : group) {
-            waiting.get(piece).forEach(parts -> part.waiting.add(new Slice(piece, parts, piecewise)));
-        }
-        review(part);
-    }
-
-    private static List<List<Cell>> divide(List<Cell> pieces, int count) {
-        return IntStream.range(0, count)
-                .mapToObj(at -> pieces.subList(at * pieces.size() / count, (at + 1) * pieces.size() / count))
-                .toList();
-    }
-
-    private static Cell union(List<Cell> pieces) {
-        return new Cell(
-                pieces.stream().flatMap(piece -> piece.regions().stream()).toList());
+    private static Cell union(List<Slice> slices) {
+        return new Cell(slices.stream()
+                .flatMap(slice -> slice.cell().regions().stream())
+                .distinct()
+                .toList());
     }
 
     private static void join(List<Parts> runs, Parts next) {

@@ -63,7 +63,7 @@ final class Pace {
         long affordable = slack.forHelpFrom(executor);
         long spare = slack.spare();
         return slack.lots().attended().stream()
-                .filter(lot -> lot.rows() <= affordable && (lot.rows() <= spare || isUrgent(lot)))
+                .filter(lot -> lot.rows() <= affordable && (lot.rows() <= spare || lot.lost || isUrgent(lot)))
                 .filter(lot -> millisLeft(lot) > Math.max(WORTH_HELPING_MILLIS, 2 * usualFetchMillis))
                 .max(Comparator.comparingLong(this::millisLeft))
                 .filter(lot -> lot.rows() <= slack.afterOrphans());

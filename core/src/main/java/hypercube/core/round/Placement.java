@@ -229,7 +229,8 @@ public final class Placement {
             if (deserted
                     && Collections.disjoint(lot.keepers, cluster.executors())
                     && seats.workers().size() > 1) {
-                dealer.cut(lot, slack.forCuttingLostLot());
+                lot.lost = roster.hasLost();
+                dealer.cut(lot, lot.lost ? slack.forCutting(lot) : slack.beyondCover());
             }
         }
     }

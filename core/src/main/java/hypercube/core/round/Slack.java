@@ -8,6 +8,9 @@ record Slack(Ledger ledger, Lots lots, Seats seats) {
     /** One machine that is cut off can cost this many executors' outputs: its own twice, and one that it accuses. */
     private static final int OUTPUTS_IN_DOUBT = 3;
 
+    /** Cutting a cell for a handful of survivors fetches it about this many more times. */
+    private static final int SHARING_COPIES = 3;
+
     /** Bounds the cells that are kept, and so the disk that they take. */
     private static final int MOST_KEPT = 16;
 
@@ -26,12 +29,15 @@ record Slack(Ledger ledger, Lots lots, Seats seats) {
         return (long) ((1 + SPARE) * ledger.estimate()) - ledger.rows() - lots.owedRows();
     }
 
-    long forCuttingLastWave() {
+    /** What leaves the loss of any executor covered. */
+    long beyondCover() {
         return afterOrphans() - costOfLosing(ledger.largestExposure());
     }
 
-    long forCuttingLostLot() {
-        return afterOrphans() - Math.max(ledger.largestExposure() / 2, costOfLosing(0));
+    /** After a loss, a small cluster gives up the cover for a second, since one survivor alone would take too long. */
+    long forCutting(Lot lost) {
+        long cushion = Math.max(ledger.largestExposure() / 4, costOfLosing(0));
+        return Math.max(beyondCover(), Math.min(afterOrphans() - cushion, SHARING_COPIES * lost.rows()));
     }
 
     /** Losing any executor must stay covered, and so must losing the helper with what it is about to fetch. */
@@ -47,7 +53,7 @@ record Slack(Ledger ledger, Lots lots, Seats seats) {
     }
 
     boolean coversAnyLoss() {
-        return costOfLosing(ledger.largestExposure()) <= afterOrphans();
+        return beyondCover() >= 0;
     }
 
     /**

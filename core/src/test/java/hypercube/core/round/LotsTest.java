@@ -27,11 +27,11 @@ class LotsTest {
 
     private static boolean isCutForOneRowLess(Shuffle shuffle) {
         var fine = new Lots(shuffle.plan(), shuffle.totals(), 2);
-        if (fine.unattended().isEmpty() || fine.cut(fine.get(0), Long.MAX_VALUE, TAKERS) == 1) {
+        if (fine.unattended().isEmpty() || fine.cut(fine.get(0), Long.MAX_VALUE, TAKERS, 1) == 1) {
             return false;
         }
         var coarse = new Lots(shuffle.plan(), shuffle.totals(), 2);
-        int parts = coarse.cut(coarse.get(0), fine.owedRows() - coarse.owedRows() - 1, TAKERS);
+        int parts = coarse.cut(coarse.get(0), fine.owedRows() - coarse.owedRows() - 1, TAKERS, 1);
         assertTrue(parts == 1 || coarse.owedRows() < fine.owedRows());
         assertEquals(shuffle.coveredOnce(waiting(fine)), shuffle.coveredOnce(waiting(coarse)));
         return parts > 1;
