@@ -1,6 +1,7 @@
 package hypercube.core.plan;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,14 +18,19 @@ final class Refinement {
 
     /** Refinements by dimension, from none to the finest that has at most so many parts. */
     static Stream<int[]> steps(Shares shares, int maxParts) {
+        return steps(shares, maxParts, List.of());
+    }
+
+    /** @param spared variables that are cut no finer, unless they are folded with others */
+    private static Stream<int[]> steps(Shares shares, int maxParts, List<Integer> spared) {
         int[] none = new int[shares.layout().dimensions().size()];
         Arrays.fill(none, 1);
         double limit = Math.min(maxParts, (double) MAX_POINTS / shares.points());
-        return Stream.iterate(none, Objects::nonNull, last -> finer(shares, last, limit));
+        return Stream.iterate(none, Objects::nonNull, last -> finer(shares, last, limit, spared));
     }
 
-    static int[] finest(Shares shares, int maxParts) {
-        return steps(shares, maxParts).reduce((coarse, fine) -> fine).orElseThrow();
+    static int[] finest(Shares shares, int maxParts, List<Integer> spared) {
+        return steps(shares, maxParts, spared).reduce((coarse, fine) -> fine).orElseThrow();
     }
 
     /** Of a point. */
@@ -44,7 +50,7 @@ final class Refinement {
     }
 
     /** Cuts the dimension that lightens a part most for the parts that it adds; or returns null. */
-    private static int[] finer(Shares shares, int[] refinement, double limit) {
+    private static int[] finer(Shares shares, int[] refinement, double limit, List<Integer> spared) {
         Layout layout = shares.layout();
         double load = load(shares, refinement);
         int[] best = null;
@@ -53,7 +59,8 @@ final class Refinement {
             int[] finer = refinement.clone();
             finer[dimension] += 1 + finer[dimension] / 8;
             double gain = (load - load(shares, finer)) / Math.log(parts(layout, finer) / parts(layout, refinement));
-            boolean allowed = layout.dimensions().get(dimension) instanceof Dimension.Keys;
+            boolean allowed = layout.dimensions().get(dimension) instanceof Dimension.Keys keys
+                    && !spared.containsAll(keys.variables());
             if (allowed && parts(layout, finer) <= limit && gain > bestGain) {
                 best = finer;
                 bestGain = gain;
