@@ -128,13 +128,14 @@ final class Lots {
         return shares.size();
     }
 
-    /** Every core gets a slice. */
-    private static void fill(Lot lot, List<Slice> share, int cores) {
+    /** Every core gets a slice, and no slice needs more memory than was planned. */
+    private void fill(Lot lot, List<Slice> share, int cores) {
         boolean piecewise =
                 lot.fetched || share.stream().map(Slice::cell).distinct().count() > 1;
         for (Slice slice : share) {
+            int forMemory = (plan.siftings() * (slice.parts().to() - slice.parts().from()) - 1) / Parts.COUNT + 1;
             slice.parts()
-                    .divide((cores - 1) / share.size() + 1)
+                    .divide(Math.max(forMemory, (cores - 1) / share.size() + 1))
                     .forEach(parts -> lot.waiting.add(new Slice(slice.cell(), parts, piecewise)));
         }
     }
