@@ -32,17 +32,6 @@ public record JoinOrder(List<Step> steps, Division division, long seldomRead) im
         return new JoinOrder(steps, division.whileSifting(), seldomRead);
     }
 
-    /** The variables of the innermost loop that binds any; none if no other loop does. */
-    public List<Integer> boundLast() {
-        List<List<Integer>> bound = steps.stream()
-                .map(step -> step instanceof Scan scan
-                        ? scan.binds
-                        : step instanceof Intersect intersect ? List.of(intersect.variable) : List.<Integer>of())
-                .filter(variables -> !variables.isEmpty())
-                .toList();
-        return bound.size() > 1 ? bound.get(bound.size() - 1) : List.of();
-    }
-
     /** All the query's atoms, as the steps come to them. */
     public int[] atoms(Query query) {
         IntStream reached = steps.stream()

@@ -79,7 +79,7 @@ public final class Planner {
         boolean piecewise = way != null && Refinement.parts(shares.layout(), way.refinement()) > 1;
         return new Plan(
                 query,
-                new Grid(best, piecewise ? way.refinement() : forRecovery(shares, order.boundLast())),
+                new Grid(best, piecewise ? way.refinement() : forRecovery(shares)),
                 way == null || way.slices() == 1 ? order : order.whileSifting(),
                 namedShares(best),
                 workNanos(shares),
@@ -204,15 +204,10 @@ public final class Planner {
     }
 
     private int[] forRecovery(Shares shares) {
-        return forRecovery(shares, List.of());
-    }
-
-    /** Parts that differ only in a variable each repeat all the loops outside it, so the innermost is spared. */
-    private int[] forRecovery(Shares shares, List<Integer> innermost) {
         boolean worthSharing = capacity.machines() > 3
                 && capacity.queries() == 1
                 && (shares.load() >= WORTH_SHARING_AFTER_LOSS_ROWS || means.eager());
-        return Refinement.finest(shares, !worthSharing ? 1 : capacity.machines() < 16 ? 8 : 32, innermost);
+        return Refinement.finest(shares, !worthSharing ? 1 : capacity.machines() < 16 ? 8 : 32);
     }
 
     private Map<String, Integer> namedShares(Cuts cuts) {

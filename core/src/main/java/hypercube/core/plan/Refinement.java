@@ -1,7 +1,6 @@
 package hypercube.core.plan;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,19 +17,14 @@ final class Refinement {
 
     /** Refinements by dimension, from none to the finest that has at most so many parts. */
     static Stream<int[]> steps(Shares shares, int maxParts) {
-        return steps(shares, maxParts, List.of());
-    }
-
-    /** @param spared variables that are cut no finer, unless they are folded with others */
-    private static Stream<int[]> steps(Shares shares, int maxParts, List<Integer> spared) {
         int[] none = new int[shares.layout().dimensions().size()];
         Arrays.fill(none, 1);
         double limit = Math.min(maxParts, (double) MAX_POINTS / shares.points());
-        return Stream.iterate(none, Objects::nonNull, last -> finer(shares, last, limit, spared));
+        return Stream.iterate(none, Objects::nonNull, last -> finer(shares, last, limit));
     }
 
-    static int[] finest(Shares shares, int maxParts, List<Integer> spared) {
-        return steps(shares, maxParts, spared).reduce((coarse, fine) -> fine).orElseThrow();
+    static int[] finest(Shares shares, int maxParts) {
+        return steps(shares, maxParts).reduce((coarse, fine) -> fine).orElseThrow();
     }
 
     /** Of a point. */
@@ -50,7 +44,7 @@ final class Refinement {
     }
 
     /** Cuts the dimension that lightens a part most for the parts that it adds; or returns null. */
-    private static int[] finer(Shares shares, int[] refinement, double limit, List<Integer> spared) {
+    private static int[] finer(Shares shares, int[] refinement, double limit) {
         Layout layout = shares.layout();
         double load = load(shares, refinement);
         int[] best = null;
@@ -59,8 +53,7 @@ final class Refinement {
             int[] finer = refinement.clone();
             finer[dimension] += 1 + finer[dimension] / 8;
             double gain = (load - load(shares, finer)) / Math.log(parts(layout, finer) / parts(layout, refinement));
-            boolean allowed = layout.dimensions().get(dimension) instanceof Dimension.Keys keys
-                    && !spared.containsAll(keys.variables());
+            boolean allowed = layout.dimensions().get(dimension) instanceof Dimension.Keys;
             if (allowed && parts(layout, finer) <= limit && gain > bestGain) {
                 best = finer;
                 bestGain = gain;
