@@ -133,7 +133,8 @@ final class Lots {
         boolean piecewise =
                 lot.fetched || share.stream().map(Slice::cell).distinct().count() > 1;
         for (Slice slice : share) {
-            int forMemory = (plan.siftings() * (slice.parts().to() - slice.parts().from()) - 1) / Parts.COUNT + 1;
+            int forMemory =
+                    (plan.siftings() * (slice.parts().to() - slice.parts().from()) - 1) / Parts.COUNT + 1;
             slice.parts()
                     .divide(Math.max(forMemory, (cores - 1) / share.size() + 1))
                     .forEach(parts -> lot.waiting.add(new Slice(slice.cell(), parts, piecewise)));

@@ -132,26 +132,28 @@ public final class Holding implements AutoCloseable {
         shared = null;
     }
 
-    /** Moves the packed tiles to disk too, so that no other cell waits for their memory. If that fails, they stay. */
+    /** Gives back all its memory, so that no other cell waits for it. If the disk fails, the packed tiles stay. */
     public synchronized void shelve() {
         rest();
-        if (spool == null) {
-            spool = new Spool(scratchFile.get());
-            tiles.values()
-                    .forEach(blocks -> blocks.replaceAll(block -> {
-                        byte[] bytes = new byte[block.header().length()];
-                        block.bytes().get().get(bytes);
-                        return spooled(block.header(), spool.append(bytes));
-                    }));
+        spill();
+        releasePacked();
+    }
+
+    /** Moves the packed tiles to disk, unless they are there. Returns whether it did. */
+    synchronized boolean spill() {
+        if (spool != null) {
+            return false;
         }
-        memory.release(packedBytes);
-        packedBytes = 0;
+        spool = new Spool(scratchFile.get());
+        tiles.values().forEach(blocks -> blocks.replaceAll(this::spilled));
+        releasePacked();
+        return true;
     }
 
     @Override
     public synchronized void close() {
         rest();
-        memory.release(packedBytes);
+        releasePacked();
         if (spool != null) {
             spool.close();
         }
@@ -211,6 +213,17 @@ public final class Holding implements AutoCloseable {
                         List.of(region.firstTile()[atom], region.tileCount()[atom]),
                         missing -> new Unpacked(blocks(region, atom), cargo(atom))))
                 .toList();
+    }
+
+    private void releasePacked() {
+        memory.release(packedBytes);
+        packedBytes = 0;
+    }
+
+    private Block spilled(Block block) {
+        byte[] bytes = new byte[block.header().length()];
+        block.bytes().get().get(bytes);
+        return spooled(block.header(), spool.append(bytes));
     }
 
     private static boolean isSmall(Block block) {

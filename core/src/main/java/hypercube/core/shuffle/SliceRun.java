@@ -36,7 +36,9 @@ public final class SliceRun implements AutoCloseable {
         long wanted = holding.unpackedBytes(slice.cell().regions());
         reserved = Math.min(wanted, holding.memory().limit() / cores);
         while (reserved > 0 && !holding.memory().tryReserve(reserved)) {
-            reserved = reserved * 15 / 16;
+            // Reading a piece from disk once costs far less than sifting it.
+            boolean madeRoom = reserved == wanted && !mustSift && holding.spill();
+            reserved = madeRoom ? reserved : reserved * 15 / 16;
         }
         unpacked = reserved == wanted && !mustSift ? new HashMap<>() : null;
     }
