@@ -44,7 +44,7 @@ The cause is in two halves. If HDFS's writer meets a `ClosedChannelException`, i
 normally; a stub NameNode whose `addBlock` throws one shows that every time. And [hanging up on a silent machine](silent-machines.md), which was
 hours old, shut sockets in the one way that makes Java throw that exception. The second half is inferred, since the executor's log went in a
 later power loss. `0d6271b` mends both: the store and the gateway hold every closed file's length against what they wrote, and sockets are shut otherwise.
-With the stub, `close()` now fails. Files that Spark writes itself, as with `df.write`, have only the second half of the fix.
+With the stub, `close()` now fails. Files that Spark writes itself, as with `df.write`, had only the second half of the fix; `VerifiedHdfs` has since given them the first.
 
 It struck in one of three clusters and in none of four local runs, so the clean runs afterwards prove little. The stub is the better evidence.
 Our first guess was the power loss on all machines, which came two minutes later.
@@ -58,7 +58,7 @@ That commit, of four lines, has not run on real machines, and we have not seen a
 while it hung: its socket was established, with all acknowledged and no timer, and the gateway's machine knew nothing of it. That is
 [the known cause](silent-machines.md), a client that sends no pings.
 [Pings](../docs/sql.md) in the harness's client would make the check pass. We left them out: the stock client is what analysts have, and
-the change would only hide what they can meet.
+the change would only hide what they can meet. The gateway has since learnt to [tell such clients](stray-clients.md).
 
 **Open: one lost machine failed a query** (`0d6271b`, real machines, seed 802). A coordinator that was not the query's gateway went mute for 12 s, and a night's
 query ended with `SLACK_EXHAUSTED`, having shuffled 1.37 times its estimate. The night ran it again, and completed. The query had begun 2 s after a

@@ -78,8 +78,8 @@ and loses none now.
 
 The hang was a stock Python client whose gateway lost power a second into its query. Our reading: its request for the status had been
 acknowledged and not yet read, so it had nothing more to send, and the one reset that the dying kernel sent was lost. Staging just that
-left a stock client still waiting after 50 s, while one with gRPC's pings had its error in 10. No server can mend this. The documents
-now say how to turn pings on; the harness is unchanged, and may meet it again.
+left a stock client still waiting after 50 s, while one with gRPC's pings had its error in 10. We thought that no server could mend this,
+and [were wrong](stray-clients.md).
 
 In that run a silent gateway's executors were freed 4 and 5 s after its power loss. By the old rule's time-outs it took about 15.
 
