@@ -1,0 +1,40 @@
+package hypercube.gateway.query;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.report.Estimate;
+import hypercube.gateway.access.User;
+import hypercube.spark.Hypercube;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.classic.SparkSession;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class QueryTest {
+    /** The engine's lock holds the status up where it reads the phase, which may turn to joining meanwhile. */
+    @Test
+    void aStatusHasEveryEstimateThatCameBeforeItsPhaseWasRead() throws Exception {
+        var query = new Query(new Request("1", User.operator("ann"), "ann", "run", "", false), "", Optional.empty());
+        try (var spark = SparkSession.builder()
+                        .master("local[1]")
+                        .config("spark.ui.enabled", false)
+                        .create();
+                var watch = Hypercube.watch(spark, query::estimated)) {
+            query.start(watch, new Steps(new JavaSparkContext(spark.sparkContext()).statusTracker(), "none"));
+            var status = new FutureTask<>(query::status);
+            synchronized (watch) {
+                var asking = new Thread(status);
+                asking.start();
+                while (asking.isAlive() && asking.getState() != Thread.State.BLOCKED) {
+                    Thread.sleep(1);
+                }
+                query.estimated(new Estimate(List.of(), List.of(), List.of()));
+            }
+            assertTrue(status.get().estimate().isPresent());
+        }
+    }
+}
