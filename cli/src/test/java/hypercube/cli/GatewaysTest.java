@@ -3,6 +3,7 @@ package hypercube.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.cluster.local.LocalCluster;
 import hypercube.gateway.client.Sessions;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ class GatewaysTest {
     void executorsGoWhereTheQueriesAre(@TempDir Path folder) throws Exception {
         var terminal = new Terminal(folder);
         try {
-            terminal.json("cluster", "up", "--machines", "3", "--cores", "1", "--memory", "1g");
+            var cluster = terminal.json("cluster", "up", "--machines", "3", "--cores", "1", "--memory", "1g");
             List<String> urls =
                     LocalCluster.at(folder.resolve(".hypercube")).orElseThrow().gatewayUrls();
             SparkSession first = Sessions.remote(urls.get(0));
@@ -47,6 +48,15 @@ class GatewaysTest {
             await(() -> gateway(first).<Integer>getAs("running") == 1);
             client.process().destroyForcibly();
             await(() -> gateway(first).<Integer>getAs("running") == 0);
+
+            var stranded = terminal.start("query", ENDLESS, "--connect", urls.get(0));
+            await(() -> gateway(first).<Integer>getAs("running") == 1);
+            // Gateways hear of each other five times a second.
+            Thread.sleep(2000);
+            kill(urls.get(0), cluster);
+            stranded.process().destroyForcibly();
+            // No query has asked for them.
+            await(() -> executors(second) == 3);
         } finally {
             terminal.json("cluster", "down");
         }
@@ -75,6 +85,15 @@ class GatewaysTest {
         }
         for (Future<?> client : clients) {
             client.get();
+        }
+    }
+
+    private static void kill(String url, JsonNode cluster) {
+        for (JsonNode process : cluster.get("processes")) {
+            if (process.get("role").asText().equals("gateway")
+                    && url.contains(process.get("address").asText() + ":")) {
+                ProcessHandle.of(process.get("pid").asLong()).orElseThrow().destroyForcibly();
+            }
         }
     }
 
