@@ -2,6 +2,7 @@ package hypercube.gateway.query;
 
 import hypercube.gateway.Json;
 import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Who ran what on which version, as a line of JSON when it starts and another when it ends. A query whose start
- * cannot be logged does not run.
+ * cannot be logged does not run here, and its client is sent to another gateway.
  */
 public final class AuditLog {
     private final String gateway;
@@ -48,7 +49,11 @@ public final class AuditLog {
         Request request = query.request();
         var details = details(query);
         details.put("text", request.text());
-        write(request.user().name(), request.action(), "started", details);
+        try {
+            write(request.user().name(), request.action(), "started", details);
+        } catch (UncheckedIOException e) {
+            throw new CodedException(ErrorCode.GATEWAY_UNAVAILABLE, e.getMessage() + ". Try another gateway.", e);
+        }
     }
 
     void ended(Query query) {
