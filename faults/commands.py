@@ -47,6 +47,9 @@ def parser():
     clients = argparse.ArgumentParser(add_help=False)
     clients.add_argument("--seed", type=int, default=1)
     clients.add_argument("--transfers", type=count, default=1_000_000, help="rows of the first load (default: 1e6)")
+    clients.add_argument(
+        "--cramped", type=float, default=0.25, help="the part of queries and nights with little memory (default: 0.25)"
+    )
     clients.add_argument("--out", type=Path, help="a new folder for the record (default: below target/faults)")
     clients.add_argument("--launcher", type=Path, default=HERE.parent / "hypercube", help="of another checkout")
     lab = argparse.ArgumentParser(add_help=False)
@@ -138,7 +141,7 @@ def new_folder(options):
 
 def new_traffic(options, folder, gateways):
     batches = workload.Batches(folder, options.seed, options.transfers)
-    traffic = Traffic(Recorder(folder), options.launcher.resolve(), gateways, batches)
+    traffic = Traffic(Recorder(folder), options.launcher.resolve(), gateways, batches, options.cramped)
     traffic.load_first()
     return traffic
 

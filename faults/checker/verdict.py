@@ -80,4 +80,11 @@ def print_coverage(histories):
         for *_, run in estimates.night_runs(history)
     )
     print(f"{shared} of the nights' queries were served by a round that another led")
+    overflowed = [
+        any(fault.struck <= query.ended and query.began <= fault.healed for fault in history.faults)
+        for history in histories
+        for query in history.of("query")
+        if "too large for memory" in str(query.reply.get("report"))
+    ]
+    print(f"{len(overflowed)} queries had cells too large for memory, {sum(overflowed)} of them while a fault held")
     print(f"shuffled rows were at most {max(ratios, default=0):.2f} times the estimate")

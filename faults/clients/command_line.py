@@ -10,6 +10,10 @@ from history import HANG_SECONDS
 OUTCOMES = {0: "complete", 1: "failed", 2: "bad_input", 3: "refused", 4: "unknown"}
 
 
+def limited(memory):
+    return ["--set", f"spark.hypercube.cellMemory={memory}"] if memory else []
+
+
 class CommandLine:
     name = "command line"
 
@@ -31,19 +35,20 @@ class CommandLine:
             request.reply = self._run(request, "versions")
         return request
 
-    def query(self, name, version=None, workers=None, url=None):
-        with self.recorder.request("query", self.name, name=name, version=version, workers=workers, url=url) as request:
+    def query(self, name, version=None, workers=None, url=None, memory=None):
+        sent = dict(name=name, version=version, workers=workers, url=url, memory=memory)
+        with self.recorder.request("query", self.name, **sent) as request:
             options = ["--out", url or self.recorder.folder / "results" / request.id]
             options += ["--version", version] if version else []
             options += ["--workers", workers] if workers else []
-            request.reply = self._run(request, "query", *options, "--", workload.sql(name))
+            request.reply = self._run(request, "query", *options, *limited(memory), "--", workload.sql(name))
         return request
 
-    def night(self, name, queries):
+    def night(self, name, queries, memory=None):
         """Starts the night, or resumes it. The reply identifies each result's file, to show that none is replaced."""
         out = self.recorder.folder / "results" / name
-        with self.recorder.request("night", self.name, name=name) as request:
-            reply = self._run(request, "night", queries, "--out", out, limit_seconds=2 * HANG_SECONDS)
+        with self.recorder.request("night", self.name, name=name, memory=memory) as request:
+            reply = self._run(request, "night", queries, "--out", out, *limited(memory), limit_seconds=2 * HANG_SECONDS)
             summary = out / "night.json"
             request.reply = reply | {
                 "summary": json.loads(summary.read_text()) if summary.exists() else None,

@@ -13,15 +13,17 @@ from clients.connect import Connect, in_background
 from history import HANG_SECONDS
 
 WORKERS = (None, None, None, None, 3, 16, 64)
+CELL_BYTES = (1 << 18, 1 << 20, 1 << 22)
 ANALYSTS = 2
 
 
 class Traffic:
-    def __init__(self, recorder, launcher, gateways, batches):
+    def __init__(self, recorder, launcher, gateways, batches, cramped):
         self.recorder = recorder
         self.batches = batches
         self.command_line = CommandLine(recorder, launcher, gateways)
         self.connect = Connect(recorder, gateways, batches.seed)
+        self._cramped = cramped
         self._acknowledged = []
         self._numbers = itertools.count(1)
         self._stop = threading.Event()
@@ -92,7 +94,8 @@ class Traffic:
             (queries / f"analyst-{place % 2}").mkdir(parents=True, exist_ok=True)
             (queries / f"analyst-{place % 2}" / f"{query}.sql").write_text(workload.sql(query))
         deadline = time.time() + 2 * HANG_SECONDS
-        while not self.command_line.night(name, queries).complete and time.time() < deadline:
+        memory = self._memory(name)
+        while not self.command_line.night(name, queries, memory).complete and time.time() < deadline:
             time.sleep(1)
         self._stop.wait(15)
 
@@ -100,7 +103,12 @@ class Traffic:
         name, workers = dice.choice(sorted(workload.QUERIES)), dice.choice(WORKERS)
         pinned, stored, which = dice.random() < 0.25, dice.random() < 0.2, dice.random()
         url = f"hdfs://hypercube/results/{self.batches.seed}-{dice.getrandbits(48):012x}" if stored else None
-        return client.query(name, self._earlier(which)[1] if pinned else None, workers, url)
+        return client.query(name, self._earlier(which)[1] if pinned else None, workers, url, self._memory(which))
+
+    def _memory(self, seed):
+        """Now and then, too little for a cell. The dice are its own, so that `cramped` changes no other draw."""
+        dice = random.Random(seed)
+        return dice.choice(CELL_BYTES) if dice.random() < self._cramped else None
 
     def _earlier(self, fraction):
         """An acknowledged batch and its version; the big first one only while there is no other."""
