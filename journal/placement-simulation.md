@@ -18,7 +18,8 @@ and consumers stop early. A round takes about 10 ms.
      could not pay for that, the first survivor to ask becomes the *heir*, and the others decline. Where the slack is ample, work still spreads.
    - Tasks that joined a cell already on their executor used up the seats, so that the last seat had to take a second cell, and
      with it two thirds of the rows. The last fresh seats are now kept until three executors have work.
-   - Patience with declining was counted once for the whole round, so after 20 s it was gone. It is now counted for each seat.
+   - Patience with declining was counted once for the whole round, so after 20 s it was gone. It is now counted for each seat,
+     and [is far longer](one-lost-machine.md).
    - A task turned to another lot of its executor before its own was finished, which dropped its own and fetched it again.
    - One cell had over half of the rows. No placement helps there, and the estimate now carries a reserve.
 

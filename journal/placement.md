@@ -38,10 +38,10 @@ An idle task may take slices of a cell that is far behind, and pays by fetching 
 that. At first any cell with over 10 s left counted as urgent and could draw on the whole slack. On 64 one-core VMs, where
 *every* cell of a large triangle takes longer than that, it shuffled 1.26 times its estimate with no fault at all. Now a cell is
 urgent only if it has twice as long left as any finished cell took, and most of the join is done. The second condition came
-after one query still reached 1.22 there, having finished a small cell early; it has been simulated and not yet run on VMs.
+after one query still reached 1.22 there, having finished a small cell early; it was [not enough](one-lost-machine.md).
 
 A few cells beyond the number of executors, as after a loss during the map side, would make a second wave of their own. They are
-cut up like lost ones, within the same 8%.
+cut up like lost ones, within the same 8%, or after a loss within the slack.
 
 [Simulating placement](placement-simulation.md) found the rest.
 
