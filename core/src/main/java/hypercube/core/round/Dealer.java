@@ -17,10 +17,9 @@ final class Dealer {
     private final Pace pace;
     private final Events events;
     private final Spread spread;
-    private final Roster roster;
     private final Homes homes;
 
-    Dealer(Placement.Cluster cluster, Slack slack, Roster roster, Pace pace, Events events) {
+    Dealer(Placement.Cluster cluster, Slack slack, Pace pace, Events events) {
         this.cluster = cluster;
         this.slack = slack;
         this.ledger = slack.ledger();
@@ -28,9 +27,8 @@ final class Dealer {
         this.seats = slack.seats();
         this.pace = pace;
         this.events = events;
-        this.roster = roster;
-        this.spread = new Spread(cluster, slack, roster);
-        this.homes = new Homes(cluster, slack, roster);
+        this.spread = new Spread(cluster, slack, slack.roster());
+        this.homes = new Homes(cluster, slack, slack.roster());
     }
 
     /** For the owner of an open seat: a slice whose tiles are here, else one that nobody attends, else help, else the end. */
@@ -103,8 +101,7 @@ final class Dealer {
                 && cluster.hasSlotsToSpare()) {
             Lot lot = lots.unattended().iterator().next();
             if (!lot.fetched) {
-                long affordable = slack.beyondCover();
-                cut(lot, roster.hasLost() ? affordable : Math.min(affordable, slack.spare()));
+                cut(lot, Math.min(slack.beyondCover(), slack.spare()));
             }
         }
     }
@@ -127,7 +124,7 @@ final class Dealer {
     }
 
     private Answer helpOrEnd(Worker worker, Set<Integer> held) {
-        Optional<Lot> behind = pace.neediest(worker.executor());
+        Optional<Lot> behind = pace.relieve(worker.executor()).or(() -> pace.neediest(worker.executor()));
         if (behind.isEmpty()) {
             return cluster.hasSlotsToSpare() && seats.othersAreWorking(worker) ? pace.waitAWhile() : seats.seal(worker);
         }

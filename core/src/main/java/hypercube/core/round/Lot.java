@@ -25,9 +25,6 @@ final class Lot {
     /** Whether it was ever granted, so that fetching it draws on the slack. */
     boolean fetched;
 
-    /** Whether it makes up for a lost executor, so that help with it may draw on the slack too. */
-    boolean lost;
-
     long startedMillis;
     /** When a slice of it was last given out. */
     long dealtMillis;

@@ -121,11 +121,30 @@ final class Lots {
         for (int at = 0; at < shares.size(); at++) {
             Lot part = at < staying ? lot : add(lot.cell, union(shares.get(at)));
             fill(part, shares.get(at), cores);
-            part.lost = lot.lost;
             review(part);
         }
         review(lot);
         return shares.size();
+    }
+
+    /** What the last so many waiting slices of a lot need. */
+    long tailRows(Lot lot, int count) {
+        return rows(Stream.of(tail(lot, count)));
+    }
+
+    /** Moves those slices to a lot of their own. */
+    Lot splitOff(Lot lot, int count) {
+        List<Slice> tail = tail(lot, count);
+        Lot part = add(lot.cell, union(tail));
+        part.waiting.addAll(tail);
+        tail.forEach(slice -> lot.waiting.removeLast());
+        review(lot);
+        review(part);
+        return part;
+    }
+
+    private static List<Slice> tail(Lot lot, int count) {
+        return lot.waiting.stream().skip(lot.waiting.size() - count).toList();
     }
 
     /** Every core gets a slice, and no slice needs more memory than was planned. */

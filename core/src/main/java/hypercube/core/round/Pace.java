@@ -15,6 +15,8 @@ final class Pace {
     private final int slices;
     private int finishedSlices;
     private long usualFetchMillis;
+    private long fetchMillis;
+    private long fetchedRows;
     private long longestLotMillis;
     private long startedMillis;
 
@@ -50,6 +52,8 @@ final class Pace {
         if (lot.waiting.isEmpty() && lot.workers == 0) {
             longestLotMillis = Math.max(longestLotMillis, cluster.millis() - lot.startedMillis + 1);
         }
+        fetchMillis += worker.arrivingRows > 0 ? millis : 0;
+        fetchedRows += worker.arrivingRows;
         if (worker.fetching) {
             usualFetchMillis = usualFetchMillis == 0 ? millis + 1 : (7 * usualFetchMillis + millis) / 8 + 1;
         } else {
@@ -58,12 +62,48 @@ final class Pace {
         }
     }
 
+    /**
+     * Splits off the last pieces of the lot that is furthest behind: as many as that executor could fetch and join
+     * while the lot's own attempts do the rest. It fetches only their tiles, so this pays where whole help would not.
+     */
+    Optional<Lot> relieve(String executor) {
+        if (!cluster.hasSlotsToSpare()) {
+            return Optional.empty();
+        }
+        Lots lots = slack.lots();
+        return lots.attended().stream()
+                .max(Comparator.comparingLong(this::millisLeft))
+                .filter(lot -> lot.timedSlices > 0 && lot.waiting.peekLast().isPiece())
+                .flatMap(lot -> {
+                    int count = worthTaking(lot, Math.min(slack.spare(), slack.forHelpFrom(executor)));
+                    boolean pays = count * millisLeft(lot) > WORTH_HELPING_MILLIS * lot.waiting.size();
+                    return pays && lots.tailRows(lot, count) <= slack.afterOrphans()
+                            ? Optional.of(lots.splitOff(lot, count))
+                            : Optional.empty();
+                });
+    }
+
+    private int worthTaking(Lot lot, long affordableRows) {
+        int waiting = lot.waiting.size();
+        int best = 0;
+        for (int count = 1; count < waiting; count += 1 + count / 4) {
+            long rows = slack.lots().tailRows(lot, count);
+            double fetching = (double) rows * fetchMillis / Math.max(1, fetchedRows);
+            double joining = (double) count * millisLeft(lot) / waiting;
+            if (rows > affordableRows || fetching + 2 * joining > millisLeft(lot)) {
+                break;
+            }
+            best = count;
+        }
+        return best;
+    }
+
     /** The lot that is furthest behind, if help from that executor would pay and leaves enough for a loss. */
     Optional<Lot> neediest(String executor) {
         long affordable = slack.forHelpFrom(executor);
         long spare = slack.spare();
         return slack.lots().attended().stream()
-                .filter(lot -> lot.rows() <= affordable && (lot.rows() <= spare || lot.lost || isUrgent(lot)))
+                .filter(lot -> lot.rows() <= affordable && (lot.rows() <= spare || isUrgent(lot)))
                 .filter(lot -> millisLeft(lot) > Math.max(WORTH_HELPING_MILLIS, 2 * usualFetchMillis))
                 .max(Comparator.comparingLong(this::millisLeft))
                 .filter(lot -> lot.rows() <= slack.afterOrphans());

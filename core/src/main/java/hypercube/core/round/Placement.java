@@ -83,10 +83,10 @@ public final class Placement {
                         Spread.unavoidableExposure(lots, executors, seats.size()),
                         terms.breakableShare())
                 : new Ledger(lots.owedRows(), 0, 0);
-        this.slack = new Slack(ledger, lots, seats);
+        this.slack = new Slack(ledger, lots, seats, roster);
         this.pace = new Pace(cluster, slack);
         this.events = new Events(cluster);
-        this.dealer = new Dealer(cluster, slack, roster, pace, events);
+        this.dealer = new Dealer(cluster, slack, pace, events);
     }
 
     public int seats() {
@@ -192,11 +192,11 @@ public final class Placement {
     }
 
     private void finishSlice(Worker worker) {
-        worker.arrivingRows = 0;
         Lot lot = leave(worker);
         if (lot != null) {
             pace.finished(worker, lot);
         }
+        worker.arrivingRows = 0;
     }
 
     private Lot leave(Worker worker) {
@@ -229,8 +229,7 @@ public final class Placement {
             if (deserted
                     && Collections.disjoint(lot.keepers, cluster.executors())
                     && seats.workers().size() > 1) {
-                lot.lost = roster.hasLost();
-                dealer.cut(lot, lot.lost ? slack.forCutting(lot) : slack.beyondCover());
+                dealer.cut(lot, roster.hasLost() ? slack.forCutting(lot) : slack.beyondCover());
             }
         }
     }

@@ -1,9 +1,12 @@
 package hypercube.core.round;
 
 /** What may be fetched beyond the plan, and how much of that each purpose may have while a loss stays covered. */
-record Slack(Ledger ledger, Lots lots, Seats seats) {
+record Slack(Ledger ledger, Lots lots, Seats seats, Roster roster) {
     /** What speed alone may add to the estimate. */
     private static final double SPARE = 0.08;
+
+    /** The same, together with what a loss has cost. The rest is left for further losses. */
+    private static final double SPARE_AFTER_LOSS = 0.3;
 
     /** One machine that is cut off can cost this many executors' outputs: its own twice, and one that it accuses. */
     private static final int OUTPUTS_IN_DOUBT = 3;
@@ -26,7 +29,8 @@ record Slack(Ledger ledger, Lots lots, Seats seats) {
 
     /** What may yet be fetched for speed alone. */
     long spare() {
-        return (long) ((1 + SPARE) * ledger.estimate()) - ledger.rows() - lots.owedRows();
+        double spare = roster.hasLost() ? SPARE_AFTER_LOSS : SPARE;
+        return (long) ((1 + spare) * ledger.estimate()) - ledger.rows() - lots.owedRows();
     }
 
     /** What leaves the loss of any executor covered. */

@@ -25,6 +25,29 @@ class LotsTest {
         assertTrue(cutCoarsely > 0);
     }
 
+    @Test
+    void theLastPiecesOfALotNeedFewerRowsThanAll() {
+        long cheaper = LongStream.range(0, 60)
+                .parallel()
+                .mapToObj(seed -> Shuffle.draw(new Random(Hash.route(seed))))
+                .flatMap(Optional::stream)
+                .filter(LotsTest::isTailCheaper)
+                .count();
+        assertTrue(cheaper > 0);
+    }
+
+    private static boolean isTailCheaper(Shuffle shuffle) {
+        var lots = new Lots(shuffle.plan(), shuffle.totals(), 2);
+        if (lots.unattended().isEmpty()) {
+            return false;
+        }
+        var before = shuffle.coveredOnce(waiting(lots));
+        long rows = lots.tailRows(lots.get(0), 1);
+        assertEquals(rows, lots.splitOff(lots.get(0), 1).rows());
+        assertEquals(before, shuffle.coveredOnce(waiting(lots)));
+        return rows < lots.get(0).rows();
+    }
+
     private static boolean isCutForOneRowLess(Shuffle shuffle) {
         var fine = new Lots(shuffle.plan(), shuffle.totals(), 2);
         if (fine.unattended().isEmpty() || fine.cut(fine.get(0), Long.MAX_VALUE, TAKERS, 1) == 1) {
