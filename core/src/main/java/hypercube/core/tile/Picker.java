@@ -16,6 +16,7 @@ public final class Picker {
 
     private BlockHeader header;
     private byte[] in;
+    private int end;
     /** Where the block has its masks, its weights, and each column's words. */
     private final int[] wordsAt;
     /** By column, where its nulls and its bytes are, or -1. */
@@ -130,6 +131,7 @@ public final class Picker {
     }
 
     private void locate(int start) {
+        end = start + header.length() - Long.BYTES;
         int at = wordsAt[MASKS] = start + BlockHeader.BYTES;
         at = wordsAt[WEIGHTS] = after(at);
         at = after(at);
@@ -140,10 +142,16 @@ public final class Picker {
             at = after(lengths);
             heapAt[place] = (flags & BlockWriter.HAS_HEAP) == 0 ? -1 : at;
             for (int row = 0; heapAt[place] >= 0 && row < header.rows(); row++) {
-                at += (int) word(lengths, row);
+                long length = word(lengths, row);
+                confirm(0 <= length && length <= end - at);
+                at += (int) length;
             }
         }
-        if (at != start + header.length() - Long.BYTES) {
+        confirm(at == end);
+    }
+
+    private void confirm(boolean sound) {
+        if (!sound) {
             throw new CorruptBlockException("A block does not hold what its header says: " + header);
         }
     }
@@ -167,7 +175,10 @@ public final class Picker {
     }
 
     private int after(int at) {
-        return at + 1 + Long.BYTES + header.rows() * in[at];
+        confirm(at < end && 0 <= in[at] && in[at] <= Long.BYTES);
+        int after = at + 1 + Long.BYTES + header.rows() * in[at];
+        confirm(after <= end);
+        return after;
     }
 
     private long[] unpack(int at) {

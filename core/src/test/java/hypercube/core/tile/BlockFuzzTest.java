@@ -42,6 +42,17 @@ public class BlockFuzzTest {
         }
     }
 
+    private static void pick(Block block) {
+        var picker = new Picker(COLUMNS);
+        try {
+            picker.open(block, 0);
+        } catch (CorruptBlockException refusal) {
+            return;
+        }
+        picker.take();
+        assertEquals(picker.picked(), BlockTest.show(picker.rows(), COLUMNS).size());
+    }
+
     private static void decode(byte[] bytes) {
         Block block;
         Rows rows;
@@ -50,6 +61,7 @@ public class BlockFuzzTest {
             if (block.header().rows() > MOST_ROWS) {
                 return;
             }
+            pick(block);
             rows = BlockReader.read(List.of(block), COLUMNS, BlockTest.ATOMS);
         } catch (CorruptBlockException refusal) {
             return;

@@ -33,6 +33,29 @@ class BlockTest {
         assertEquals(written, show(BlockReader.read(blocks, columns, ATOMS), columns));
     }
 
+    @Property(tries = 300, seed = "1")
+    void aPickerTakesJustTheRowsThatServeItsAtomAndAreKept(
+            @ForAll Random random, @ForAll @IntRange(max = 7) int width, @ForAll @IntRange(max = 4) int count) {
+        int[] columns = IntStream.range(0, width).toArray();
+        var picker = new Picker(columns);
+        List<String> wanted = new ArrayList<>();
+        for (int block = 0; block < count; block++) {
+            Rows rows = rows(random, 1 + random.nextInt(40), width);
+            int[] serving = IntStream.range(0, rows.size())
+                    .filter(row -> mask(rows, row) < 0)
+                    .toArray();
+            long[] verdicts = random.longs(serving.length, -1, 2).toArray();
+            picker.open(open(write(new BlockWriter(), rows, columns)), 63);
+            picker.keepZeros(verdicts);
+            picker.take();
+            List<String> all = show(new Rows(rows.size(), rows.columns(), null, rows.weights()), columns);
+            IntStream.range(0, serving.length)
+                    .filter(i -> verdicts[i] == 0)
+                    .forEach(i -> wanted.add(all.get(serving[i])));
+        }
+        assertEquals(wanted, show(picker.rows(), columns));
+    }
+
     @Property(tries = 10, seed = "1")
     void everyFlippedBitAndEveryTruncationIsCaught(@ForAll Random random) {
         byte[] block = write(new BlockWriter(), rows(random, 1 + random.nextInt(10), 3), new int[] {0, 1, 2});
