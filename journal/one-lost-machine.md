@@ -33,7 +33,11 @@ But that clock was restarted by every slice, so any cell with 10 s left qualifie
 a heavy cell looks like a slow machine. So a round that has ever run beside another passes 8% only for an executor that has been seen to
 crawl in a *pass*, where all have the same work. Such an executor also gets no cell while another has none.
 
-The price: on 8 machines a cell is an eighth of the rows, so one that is merely half again as slow gets no help at all.
+That left slow cells without help. On 64 VMs the slowest cell of a calm query took 62 to 81 s and the median 43 to 53, yet nobody helped,
+since fetching a whole cell took 18 s. Now an idle executor takes the *last pieces* of the cell that is furthest behind, and fetches only
+their tiles (`f9040f3`). It takes as many as it can finish before the owner does the rest. On 8 local machines the 8% pays for two such
+helpers, and what that gains there is lost in the noise. A round does this only while it is alone, since otherwise the helper has better
+to do. After a loss the 8% becomes 30%, or the loss would use it up; that also flatters a run with a fault against one without.
 
 ## Sharing out a lost cell
 
@@ -52,10 +56,11 @@ is smaller than a cell, so its packed blocks *fitted in memory,* left too little
 
 `Cut` also lets a share end inside a piece, since eight pieces for seven survivors take as long as for four, and gives every core of a
 survivor a slice. A cell is cut even if a helper is in it, and a cell that is left over after a loss on the map side may use the slack.
-These four are simulated, and none was timed alone.
+None of these four was timed alone.
 
 ## Not done
 
+A seat that has been sealed cannot come back to help, so at the end of a night a lost or slow cell may have one executor while others idle.
 Lost map outputs are made again only when a survivor first needs them. Doing it at once would delay that survivor's own cell by as much.
 Where cells are many and executors few, as with `--workers 64` on three machines, keeping them would put the whole shuffle on disk, so
 the fourth way is still open there.

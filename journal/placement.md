@@ -63,7 +63,7 @@ Since `732162e`, neighbouring pieces stay together in as many lots as can be aff
 | Cut into 14 lots | 105.4 s, 86.1 s | 97.1 s, 77.6 s | 1.38 to 1.40 |
 
 Calm runs took 60 to 79 s beside the first line, and 73 to 94 s beside the second, as the VMs drifted. The second line's early faults
-struck a cluster that had just been restarted. Cutting wins on a long query, and pays in rows; [all the runs](../docs/performance.md).
+struck a cluster that had just been restarted. Cutting wins on a long query, and pays in rows; [later runs](../docs/performance.md).
 
 Those cells needed their finer tiles anyway. A cell that fits in memory has them only for a loss, and there they may cost time:
 at 24 million transfers the same query took 17.1 s with them and 14.2 s without (`WORTH_SHARING_AFTER_LOSS_ROWS` out of reach). That
