@@ -48,6 +48,13 @@ up, and the executors shared out, before a query starts.
 So two gateways give a ratio of 0.88, and no faster night. Each half of the cluster decodes the whole table, and 13 rounds of unknown lengths do not divide
 evenly: at 24 million, one half stood idle for the last third of the night. The answers at 24 million were not checked.
 
+## A gateway whose disk is full
+
+`faults/run strike --seed 7 --transfers 3e5 --seconds 400 --kinds power_loss freeze_machine isolate_machine one_way_partition packet_loss full_disk clock_skew`
+had no hang at `8d197b7`, but broke another promise: a full disk failed a whole night. Its gateway could not write the audit log, called that a plain
+failure, and so every query used up its three runs there within two seconds. It now says that it is unavailable, and the command line goes on at another.
+The same command then kept every promise, through 17 faults. A seed does not fix the timing, so `AuditLogTest` is the better evidence.
+
 ## Wrong guesses
 
 - We had taken the cost for a fixed one, which a night of six minutes would hide. The part that is redone grows with the data, so only a night with many more shapes would.
