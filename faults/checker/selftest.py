@@ -228,6 +228,11 @@ class Story(unittest.TestCase):
         self.fail_by_losing(["m1:15002"])
         self.assertBreaks("the_command_line_outlives_its_gateway")
 
+    def test_a_load_called_failed_when_its_connection_broke(self):
+        self.fail_with("second", "failed", 1)
+        self.requests["second"].reply["report"]["error"] = {"message": "grpc.StatusRuntimeException: UNKNOWN"}
+        self.assertBreaks("a_broken_connection_is_never_a_plain_failure")
+
     def test_a_query_that_another_gateways_machine_fails(self):
         self.fail_by_losing(["m3:15002"])
         self.assertBreaks("losing_another_machine_than_its_gateway_fails_no_query")

@@ -75,6 +75,13 @@ def the_command_line_outlives_its_gateway(case):
                 yield f"{query} met only {met[0]}: {reason(query)}"
 
 
+def a_broken_connection_is_never_a_plain_failure(case):
+    """Exit code 1 says that nothing was published, which only a gateway can know. No fault excuses this."""
+    for request in case.history.of("load", "query"):
+        if request.reply.get("exit") == 1 and "grpc.Status" in reason(request):
+            yield f"{request}: {reason(request)}"
+
+
 def losing_one_machine_fails_no_night(case):
     for kind, label, why, faults in failures(case):
         if kind == "night" and len(faults) == 1 and faults[0].costs in ("worker", "machine"):
@@ -110,6 +117,7 @@ CHECKS = (
     losing_one_worker_fails_no_query,
     losing_another_machine_than_its_gateway_fails_no_query,
     the_command_line_outlives_its_gateway,
+    a_broken_connection_is_never_a_plain_failure,
     losing_one_machine_fails_no_night,
     failures_are_reported_as_documented,
     nothing_hangs,
