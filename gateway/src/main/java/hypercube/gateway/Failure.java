@@ -22,7 +22,8 @@ public record Failure(ErrorCode code, String message) {
     private static final Pattern BAD_SETTING =
             Pattern.compile("IllegalArgumentException: spark\\.hypercube\\.\\w+ must be |\\[INVALID_CONF_VALUE");
     private static final Pattern LOST_GATEWAY = Pattern.compile("\\b(UNAVAILABLE|DEADLINE_EXCEEDED):"
-            + "|RETRIES_EXCEEDED|INVALID_HANDLE\\.|INTERNAL: (RST_STREAM|Encountered end-of-stream|Connection closed)");
+            + "|RETRIES_EXCEEDED|INVALID_HANDLE\\.|INTERNAL: (RST_STREAM|Encountered end-of-stream|Connection closed)"
+            + "|StatusRuntimeException: (UNKNOWN\\b|INTERNAL: (http2 exception|Abrupt GOAWAY))");
 
     public static Failure of(Throwable thrown) {
         List<Throwable> causes = Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)

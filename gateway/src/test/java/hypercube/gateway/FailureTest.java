@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import hypercube.store.error.ErrorCode;
 import java.util.concurrent.CompletableFuture;
+import org.apache.spark.SparkException;
 import org.apache.spark.sql.classic.SparkSession;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -27,6 +28,14 @@ class FailureTest {
 
         assertLost(running::join);
         assertLost(() -> spark.range(1).collectAsList());
+    }
+
+    /** Whatever the request was, it may have been carried out. */
+    @Test
+    void aConnectionThatClosesUnderARequestIsALostGateway() {
+        assertLost(() -> {
+            throw new SparkException("org.sparkproject.connect.grpc.StatusRuntimeException: UNKNOWN: channel closed");
+        });
     }
 
     private static void assertLost(Executable query) {
