@@ -25,6 +25,11 @@ final class Overflow {
     /** An outer row is looked at again for each inner batch. */
     private static final double REVISIT_NANOS = 30;
 
+    /** Those figures are for a few words. A wider row is read whole from disk each time, and copied as it is taken. */
+    private static final double NARROW_BYTES = 40;
+
+    private static final double WIDE_BYTE_NANOS = 0.5;
+
     /** Of the memory, beside the packed blocks and with some to spare. */
     private static final double ROOM = 0.6;
 
@@ -40,7 +45,9 @@ final class Overflow {
         this.capacity = capacity;
         this.roomBytes = ROOM * capacity.memoryBytes() / capacity.cores();
         this.rowBytes = IntStream.range(0, facts.query().size())
-                .mapToDouble(atom -> facts.rowBytes(1L << atom) + Index.rowBytes(facts.query(), 1L << atom))
+                .mapToDouble(atom -> facts.rowBytes(1L << atom)
+                        + wideBytes(facts, 1L << atom)
+                        + Index.rowBytes(facts.query(), 1L << atom))
                 .toArray();
     }
 
@@ -58,6 +65,10 @@ final class Overflow {
                 .map(refinement -> way(shares, refinement, atoms))
                 .min(Comparator.comparingDouble(Way::nanos))
                 .orElseThrow();
+    }
+
+    private static double wideBytes(Facts facts, long atoms) {
+        return Math.max(0, facts.rowBytes(atoms) - NARROW_BYTES);
     }
 
     /** Follows one region through the loops over batches, with rows dealt to keys at random. */
@@ -80,7 +91,8 @@ final class Overflow {
             }
             double allowance = left * Slice.shareOfRoom(atoms.length - depth);
             double batches = Math.ceil(Math.max(depth == 0 ? idleCores : 1, taken * rowBytes[atom] / allowance));
-            nanos += turns * (STREAM_NANOS * tile + TAKE_NANOS * taken);
+            double wide = WIDE_BYTE_NANOS * wideBytes(shares.facts(), shares.atoms(party));
+            nanos += turns * ((STREAM_NANOS + wide) * tile + (TAKE_NANOS + wide) * taken);
             turns *= batches;
             left -= taken / batches * rowBytes[atom];
             for (int variable : odds.variables[atom]) {

@@ -163,7 +163,10 @@ public final class Planner {
      */
     private double cost(Shares shares) {
         if (capacity.workers().isPresent()) {
-            return shares.load() * (1 + 1e-6 * shares.layout().parties().size());
+            // Rows say nothing of what it costs to sift a cell that no key can refine.
+            boolean refinable = shares.layout().dimensions().stream().anyMatch(Dimension.Keys.class::isInstance);
+            double stuck = refinable || query.variables().isEmpty() || fits(shares) ? 1 : 100;
+            return stuck * shares.load() * (1 + 1e-6 * shares.layout().parties().size());
         }
         double work = workNanos(shares);
         double busiest = shares.load() / shares.rows();
