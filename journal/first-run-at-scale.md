@@ -1,4 +1,4 @@
-# What 64 VMs showed that one machine had not
+# What many VMs showed that one machine had not
 
 The tests passed on one machine. Then the night and the fuzzer ran on 64 one-core VMs ([figures](../docs/performance.md)).
 
@@ -44,21 +44,33 @@ A batch is now reckoned by its own atom's index, and the reservation shrinks in 
 | 03, 7.6 million rows in 600 MB | over 100, stopped | 28 |
 | 02, 24 million rows in 1 GB | 60 | 28 |
 
-Given enough memory, a cell of 02 takes about a quarter of that for each row. What pieces cost is the night's largest item at this
-size, and the next thing to mend: `Index.rowBytes` overstates what indexes take, and neighbouring pieces index the same tile again.
+Given enough memory, a cell of 02 takes about a quarter of that for each row. What pieces cost was the night's largest item at this size.
 
 **Help that nobody needed.** Calm nights shuffled up to 1.30 times an estimate. Among other rounds, a round's cells begin at different
 times, and the late ones passed for slow. In a crowd, a cell is now urgent only if more than a whole cell's work is left in it.
 
-## 232 VMs
+## 232 VMs, and then 246
 
-The night was stopped after 1,140 s with 186 of 200 done ([figures](../docs/performance.md)). The workers were busy nearly throughout, and no
-query failed, so this is work and not waiting. None of the following is mended.
+The night on 232 was stopped after 1,140 s with 186 of 200 done. The workers were busy nearly throughout, so this was work and not waiting.
+On 246, with more data, it [now takes 221 s](../docs/performance.md).
 
-| Seen | Cause | Next |
+| Seen | Cause | Done |
 |---|---|---|
-| The ring of five took 47,000 core-seconds, 14 times as many as for 3.6 times fewer rows | Pieces have a fixed size, so their number grows as the 2.5th power of the rows | Fewer bytes for a row; stream the first atom; drop rows that meet nothing before cutting pieces |
-| The ring of eight fell into batches | Probably as before: the plan counts one tile for a folded piece, which has one for each atom | Size pieces by their real tiles, and never plan on batches |
-| The family of 09 did not share | Its forecast, 16 million tuples, was over the gateway's room. From smaller runs we would expect 1 to 2 million | With many members, risk the round; or split the family |
+| The ring of five took 47,000 core-seconds | Pieces had a fixed size, so their number grew as the 2.5th power of the rows | [Sifting](sifting.md): 14,300 |
+| The ring of eight fell into batches, for minutes | The plan counted one tile for a folded piece, which has one for each atom | The same: 9 s |
+| The family of 09 did not share | Its forecast, 16 million tuples, was over the gateway's room | A family of many risks the round; it fitted |
 
 The wrong guess was that mending the cliff for four atoms had mended it for eight.
+
+## 1,000 VMs
+
+The cluster formed and loaded its data. The first shuffle made no visible progress in 80 s, and our budget ended the run.
+
+- **The network gave way.** Above 256 machines these VMs open a tunnel to a peer only when they send to it. A shuffle opens a million within seconds, and
+  dozens of machines were left without links to many of their peers. We did not get the workers' logs, so a fault of our own beside that is not ruled out.
+- **We make that worse than it need be.** A cell fetches from every mapper, up to 128 at once. Tiles could be merged on a few machines first, or tables laid out by the routing's
+  hash, so that a cell needs few mappers. Either would also spare a real network a million connections. Neither is built.
+- **One step of generating stood still for two minutes,** with the executors nearly idle. That is Spark's network time-out at this patience, and one machine had lost links; we suspect a fetch from it.
+
+The wrong guess was about the budget. Starting the machines took 37 minutes where we had reckoned with 28, and left no time for a second try.
+The run should have been rehearsed on 500.

@@ -45,6 +45,11 @@ by the same bits. But those also say where a key goes in a hash table. The survi
 crawled. A sifted division now uses other bits. The price is that it must hold for the whole round: a slice cannot be sifted on one
 executor and not on another.
 
+**A test that never ended.** With a given number of workers the planner counts only rows, and we had removed its penalty for a layout that no key can
+refine, thinking that sifting needs none. A cell of four times the heap, with 256-byte strings, was then streamed from disk hundreds of times, and
+was stopped after half an hour. The penalty is back, and `Overflow` now prices a wide row's bytes. The test passes unchanged, in 149 s on a busy
+computer; it took about 70 s before sifting, on another day, so wide rows may well have lost by it.
+
 **We had planned to mend the constants:** the bytes reckoned for a row, and Spark's fraction of the heap. Neither was touched.
 
 ## What is left
