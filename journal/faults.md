@@ -15,7 +15,7 @@ who had not read the engine, from the brief and the documents. It records what r
 
 ## What was run
 
-This is the first campaign. [The last check](last-check.md) struck 457 more faults, 125 of them on real machines, with 1,608 loads and 8,771 results.
+This is the first campaign. [A later check](last-check.md#the-check-before) struck 457 more faults, 125 of them on real machines, with 1,608 loads and 8,771 results.
 **It did lose an acknowledged load,** through a change that came later and is now mended.
 
 531 faults struck under load, 292 of them on real machines: 110 power losses and 126 partitions among those. 2,225 loads were acknowledged,

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The last check](last-check.md) saw a query fail with `SLACK_EXHAUSTED` while one machine was mute for 12 s. It had three cells, and had
+[An independent check](last-check.md#the-check-before) saw a query fail with `SLACK_EXHAUSTED` while one machine was mute for 12 s. It had three cells, and had
 shuffled its estimate and 326,411 rows more, which is about one of its two large cells. So one cell had been fetched again, and a second
 was refused. It was the only query of its night with a `GROUP BY`. The gateway's log was not kept, so **we do not know which of the ways
 below it went.** We closed them all.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A stock `pyspark-client` waited for ever when its gateway's machine lost power: four times in [the last check](last-check.md). It had
+A stock `pyspark-client` waited for ever when its gateway's machine lost power: four times in [an independent check](last-check.md#the-check-before). It had
 sent everything, and all was acknowledged, so its kernel had no timer running. The machine that came back knew nothing of the connection,
 and so had no reason to reset it. We had written that [no server can mend this](silent-machines.md). That was wrong.
 
