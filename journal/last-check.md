@@ -88,7 +88,7 @@ All since `0d6271b`, by reading. None moved a seed, or the limits 1.5, 1.1 and 2
 | `strays.py`, corrected twice before its first commit | **Sound.** It first shows that the client could not notice by itself. Only its final form was committed. It turns the client's retries off, and is skipped without root |
 | `AgendaTest`, `LotsTest` and `Executor` pass new arguments | **As strict.** No expectation changed |
 | `GatewaysTest`, `BlockFuzzTest` and `Trial` do more; the other tests are new | **Stricter.** They only add |
-| Ours: little memory (`4803660`), and the check on broken connections (`9d8306d`) | They only add, and `--cramped 0` is the old workload. **They have had no second reader** |
+| Ours: little memory (`4803660`), and the check on broken connections (`9d8306d`) | They only add, and `--cramped 0` is the old workload. A developer who wrote neither read both, and found that they remove and loosen nothing |
 
 ## The check before
 
