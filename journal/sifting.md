@@ -35,8 +35,8 @@ is 192 million on 64 VMs scaled down. One run each.
 | Sifted, by unpacking each block and packing the survivors again | 55 | 35 | 46 | 111 | stopped at 96% after 133 | 44 |
 | **Sifted, by reading only the keys, and then only the survivors** | 54 | 29 | 33 | 76 | 111 | 35 |
 
-The second line was never committed. Unpacking and probing were over half of its time for 05, which is why `Picker` reads words in place.
-On real machines, the night at 192 million on 64 VMs fell from 154 s to 98 s cold, and takes 63 s warm ([figures](../docs/performance.md)).
+Percentages are those of the progress line, on which the join begins at 50. The second line was never committed. Unpacking and probing were over half of its time for 03, which is why `Picker` reads words in place.
+On real machines, the night at 192 million on 64 VMs fell from 154 s, with the day's load, to 98 s cold without it, and takes 63 s warm ([figures](../docs/performance.md)).
 
 ## What failed
 
@@ -51,6 +51,12 @@ was stopped after half an hour. The penalty is back, and `Overflow` now prices a
 computer; it took about 70 s before sifting, on another day, so wide rows may well have lost by it.
 
 **We had planned to mend the constants:** the bytes reckoned for a row, and Spark's fraction of the heap. Neither was touched.
+
+## Folded cells are uneven
+
+On 64 VMs the ring of five had 33 folded cells of 7 to 27 s, and the night ended on them. Folding evens out a cell's tiles, but sifting's work goes by
+its points. Since `542f771` the planner reckons with the larger of the two. **That was not raced on real machines.** On 246 it then chose 243 unfolded cells, which
+shipped 18,700 million rows, where by its own figures a folded grid ships about 6,400 million. It may have cost more than it gained.
 
 ## What is left
 
