@@ -4,9 +4,14 @@ import java.util.concurrent.TimeUnit
 
 import scala.collection.mutable
 
-/** The rounds that run on one driver. It lets a join begin only when its cells fit in memory beside the others'. */
+/**
+ * The rounds that run on one driver. It lets a join begin only when its cells fit in memory beside the others'.
+ *
+ * A placement calls this while it holds its own lock, so nothing is called while this one's is held.
+ */
 private final class Traffic {
   private val rounds = mutable.Set.empty[Ticket]
+  private var admissions = 0L
 
   def size: Int = synchronized(rounds.size)
 
@@ -18,8 +23,8 @@ private final class Traffic {
   }
 
   final class Ticket private[Traffic] {
-    private var heldBytes = () => 0L
-    private var admittedNanos = 0L
+    @volatile private var heldBytes = () => 0L
+    @volatile private var admittedNanos = 0L
     @volatile private var joining = false
     @volatile private[Traffic] var company = false
 
@@ -30,15 +35,7 @@ private final class Traffic {
      * Waits until `needed` of `capacity` are free, or nothing else holds any. Small joins pass the large ones. What a
      * join needs shrinks as it ends, so its last cells keep nobody waiting.
      */
-    def admit(needed: () => Long, capacity: Long): Unit = Traffic.this.synchronized {
-      val bytes = needed()
-      def taken = rounds.iterator.filter(_.counts).map(_.heldBytes()).sum
-      while (bytes > capacity / Traffic.SmallFraction && taken > 0 && taken + bytes > capacity) {
-        Traffic.this.wait(Traffic.PollMillis)
-      }
-      heldBytes = needed
-      admittedNanos = System.nanoTime
-    }
+    def admit(needed: () => Long, capacity: Long): Unit = while (!tryToAdmit(needed, capacity)) {}
 
     def beginJoining(): Unit = joining = true
 
@@ -46,6 +43,22 @@ private final class Traffic {
     def leave(): Boolean = Traffic.this.synchronized {
       Traffic.this.notifyAll()
       rounds.remove(this)
+    }
+
+    /** The others are asked without the lock, so their answers count only if no join has been admitted since. */
+    private def tryToAdmit(needed: () => Long, capacity: Long): Boolean = {
+      val (others, admittedBefore) = Traffic.this.synchronized((rounds.toSeq, admissions))
+      val (bytes, taken) = (needed(), others.filter(_.counts).map(_.heldBytes()).sum)
+      val fits = bytes <= capacity / Traffic.SmallFraction || taken == 0 || taken + bytes <= capacity
+      Traffic.this.synchronized {
+        val isAdmitted = fits && admissions == admittedBefore
+        if (isAdmitted) {
+          heldBytes = needed
+          admittedNanos = System.nanoTime
+          admissions += 1
+        } else if (!fits) Traffic.this.wait(Traffic.PollMillis)
+        isAdmitted
+      }
     }
 
     /** A join that is slow to start may be waiting for another block of its own query, which must not wait for it. */
