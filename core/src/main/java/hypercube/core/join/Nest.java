@@ -21,7 +21,7 @@ final class Nest {
 
     private final Query query;
     private final Trie[] tries;
-    private final Join.Host host;
+    private final DeferredErrors errors;
     private final int capacity;
     /** By variable, where its value is found once it is bound. */
     private final Reading[] values;
@@ -34,7 +34,7 @@ final class Nest {
     Nest(Query query, JoinOrder order, Trie[] tries, Join.Host host, int capacity) {
         this.query = query;
         this.tries = tries;
-        this.host = host;
+        this.errors = new DeferredErrors(host);
         this.capacity = capacity;
         this.root = new Batch(null, query.size(), 1);
         this.values = new Reading[query.variables().size()];
@@ -58,6 +58,8 @@ final class Nest {
             levels.add(new Level(loop, batch, new ArrayList<>()));
         }
         addConditions(everScanned);
+        Tuples finished = new Tuples(query, tries, innermost().batch);
+        tested.stream().forEach(condition -> innermost().checks.add(errors.strict(condition, finished)));
     }
 
     long scanned() {
@@ -113,7 +115,7 @@ final class Nest {
             if (!tested.get(index) && ((condition.late() ? everScanned : condition.atoms()) & ~scanned) == 0) {
                 tested.set(index);
                 tuples = tuples == null ? new Tuples(query, tries, innermost().batch) : tuples;
-                innermost().checks.add(tuples.check(host.condition(index, tuples.cursors)));
+                innermost().checks.add(errors.lenient(index, tuples));
             }
         }
     }
