@@ -5,13 +5,13 @@ import java.math.BigDecimal
 import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.FunctionIdentifier
 import org.apache.spark.sql.catalyst.analysis.{caseInsensitiveResolution, UnresolvedRelation}
-import org.apache.spark.sql.catalyst.expressions.{Expression, ExpressionInfo, FunctionTableSubqueryArgumentExpression}
+import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.Literal
 import org.apache.spark.sql.catalyst.parser.CatalystSqlParser
 import org.apache.spark.sql.catalyst.plans.logical.{FunctionSignature, InputParameter, LogicalPlan}
 import org.apache.spark.sql.catalyst.plans.logical.NamedParametersSupport
 import org.apache.spark.sql.catalyst.util.quoteIdentifier
-import org.apache.spark.sql.types.NumericType
+import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
 
 /** The SQL table function `rings`, which docs/rings.md describes. It reads its arguments into a [[Hunt]]. */
@@ -45,7 +45,8 @@ object RingsFunction {
     }
 
     def hunt: Hunt = {
-      val Seq(src, dst) = Seq("src", "dst").map(name => column(name).getOrElse(refuse(name, "name a column")))
+      val Seq(src, dst) = Seq("src", "dst").map(name =>
+        column(name, "values that can be sorted")(RowOrdering.isOrderable).getOrElse(refuse(name, "name a column")))
       Hunt(src, dst, lengths, timing, money)
     }
 
@@ -61,7 +62,7 @@ object RingsFunction {
     private def timing: Option[Hunt.Timing] = {
       val window = constant("window", "an interval or a number") { case span => span.sql }
       val ordered = constant("ordered", "true or false") { case Literal(ordered: Boolean, _) => ordered }
-      val time = column("time")
+      val time = column("time", "timestamps, dates or numbers")(isTime)
       if (time.isEmpty && (window.nonEmpty || ordered.contains(true))) refuse("time", "name the column of times")
       time.map(Hunt.Timing(_, ordered.getOrElse(true), window))
     }
@@ -70,7 +71,7 @@ object RingsFunction {
       val tolerance = constant("tolerance", "a fraction from 0 to 1") {
         case Literal(value, _: NumericType) if isFraction(value.toString) => exact(value.toString)
       }
-      (column("amount"), tolerance) match {
+      (column("amount", "numbers")(_.isInstanceOf[NumericType]), tolerance) match {
         case (Some(amount), Some(tolerance)) => Some(Hunt.Money(amount, tolerance))
         case (None, None) => None
         case (None, _) => refuse("amount", "name the column that the tolerance applies to")
@@ -78,10 +79,18 @@ object RingsFunction {
       }
     }
 
-    private def column(parameter: String): Option[String] =
+    /** The column that the argument names, quoted. Text is no time or amount, since it would be compared as text. */
+    private def column(parameter: String, wanted: String)(fits: DataType => Boolean): Option[String] =
       constant(parameter, "a column's name in quotes") { case Literal(name: UTF8String, _) => name.toString }.map {
-        case name if table.output.exists(_.name.equalsIgnoreCase(name)) => quoteIdentifier(name)
-        case name => refuse(parameter, s"there is no column '$name' among ${table.output.map(_.name).mkString(", ")}")
+        name =>
+          val found = table.output.find(_.name.equalsIgnoreCase(name)).getOrElse {
+            refuse(parameter, s"there is no column '$name' among ${table.output.map(_.name).mkString(", ")}")
+          }
+          if (fits(found.dataType)) quoteIdentifier(name)
+          else
+            refuse(
+              parameter,
+              s"the column '$name' holds ${found.dataType.sql}, not $wanted; convert it in TABLE(SELECT ...)")
       }
 
     /** An argument that is left out or NULL has no value. */
@@ -91,6 +100,11 @@ object RingsFunction {
       if (!argument.foldable) wrong
       Option(argument.eval()).map(value => read.lift(Literal(value, argument.dataType)).getOrElse(wrong))
     }
+  }
+
+  private def isTime(dataType: DataType): Boolean = dataType match {
+    case TimestampType | TimestampNTZType | DateType | _: NumericType => true
+    case _ => false
   }
 
   private def isFraction(number: String): Boolean = number.toDouble >= 0 && number.toDouble <= 1

@@ -130,6 +130,8 @@ class RingsTest {
             TABLE(paid), 'from', 'pay ee', window => INTERVAL 1 DAY             | name the column of times
             TABLE(paid), 'from', 'pay ee', tolerance => 0.1                     | name the column that the tolerance
             TABLE(paid), 'from', 'pay ee', amount => 'amount', tolerance => 5   | a fraction from 0 to 1
+            TABLE(paid), 'from', 'pay ee', time => 'from'                       | holds STRING, not timestamps, dates or numbers
+            TABLE(paid), 'from', 'pay ee', amount => 'from', tolerance => 0.1   | holds STRING, not numbers
             TABLE(paid), 'from', 'pay ee', tolerence => 0.1                     | `tolerance`
             """)
     void saysWhatIsWrongWithItsArguments(String arguments, String advice) {
