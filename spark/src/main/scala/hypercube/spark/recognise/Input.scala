@@ -14,11 +14,7 @@ import org.apache.spark.sql.types.{ArrayType, MapType, StructType, VariantType}
 private final case class Input(base: LogicalPlan, filters: Seq[Expression], columns: Map[ExprId, Expression]) {
   def overBase(expression: Expression): Expression = Joins.substitute(expression, columns)
 
-  /** Spark also calls plans the same that draw their own random values, or whose VALUES differ by the sign of a zero. */
-  def reads(other: LogicalPlan): Boolean = {
-    def values(plan: LogicalPlan) = plan.collect { case local: LocalRelation => local.data }
-    (base eq other) || base.deterministic && base.sameResult(other) && values(base).corresponds(values(other))(_ eq _)
-  }
+  def reads(other: LogicalPlan): Boolean = Equivalence.holds(base, other)
 
   /** The same input over another copy of its base. */
   def rebased(twin: LogicalPlan): Input = {

@@ -10,13 +10,13 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 /** Collects what the atoms over one base need of it. All expressions are over the base's columns. */
 private final class SourceBuilder(val base: LogicalPlan) {
   private val columns = mutable.ArrayBuffer.empty[Made]
+  private val indexes = mutable.Map.empty[Any, Int]
   private val filters = mutable.SortedMap.empty[Int, Seq[Expression]]
   private val derived = mutable.Map.empty[Int, Seq[(Attribute, Limits)]].withDefaultValue(Nil)
 
   /** The number of the column with this value, which the atom will be shipped with. */
   def column(atom: Int, value: Expression): Int = {
-    if (!columns.exists(_.value.semanticEquals(value))) columns += Made(value, 0, Nil)
-    val index = columns.indexWhere(_.value.semanticEquals(value))
+    val index = indexes.getOrElseUpdate(Equivalence.key(value), columns.addOne(Made(value, 0, Nil)).size - 1)
     columns(index) = columns(index).copy(users = columns(index).users | 1L << atom)
     index
   }
@@ -26,7 +26,7 @@ private final class SourceBuilder(val base: LogicalPlan) {
   def show(column: Int, as: Seq[Expression]): Unit = columns(column) = columns(column).copy(shown = as)
 
   def filter(atom: Int, conditions: Seq[Expression]): Unit =
-    filters(atom) = (filters.getOrElse(atom, Nil) ++ conditions).distinctBy(_.canonicalized)
+    filters(atom) = (filters.getOrElse(atom, Nil) ++ conditions).distinctBy(Equivalence.key)
 
   /** What the atom's own filters say of a column, loosely. */
   def limits(atom: Int, column: Int): Limits = columns(column).value match {
@@ -71,14 +71,15 @@ private final class SourceBuilder(val base: LogicalPlan) {
       // A test for null skips little, and stays only where it may be guarding another condition.
       val tests = conditions.filterNot(_.isInstanceOf[IsNotNull])
       val guarded = conditions.filter {
-        case IsNotNull(value) => tests.exists(_.exists(_.semanticEquals(value)))
+        case IsNotNull(value) => tests.exists(_.exists(Equivalence.holds(_, value)))
         case _ => true
       }
       (guarded ++ bounds).partition(Joins.cannotFail)
     }
     val safe = each.map(_._1.reduceOption(And))
-    val any = Option.when(safe.forall(_.isDefined))(safe.flatten.distinctBy(_.canonicalized).reduce(Or))
-    val common = each.map(_._2).reduce(_.zip(_).takeWhile { case (one, other) => one.semanticEquals(other) }.map(_._1))
+    val any = Option.when(safe.forall(_.isDefined))(safe.flatten.distinctBy(Equivalence.key).reduce(Or))
+    val common =
+      each.map(_._2).reduce(_.zip(_).takeWhile { case (one, other) => Equivalence.holds(one, other) }.map(_._1))
     (any ++ common).reduceOption(And)
   }
 

@@ -6,7 +6,7 @@ import org.apache.spark.sql.types.LongType
 
 /** An expression over the columns of one atom. */
 private final case class Operand(atom: Int, value: Expression) {
-  def isSame(other: Operand): Boolean = atom == other.atom && value.semanticEquals(other.value)
+  def isSame(other: Operand): Boolean = atom == other.atom && Equivalence.holds(value, other.value)
 }
 
 /** A condition that equates operands of two atoms. */
@@ -40,7 +40,7 @@ private final case class Variable(parts: Seq[Seq[Equation]]) {
   /** Whether an atom's value is its own key. If not, the key is a hash, and the equations must still be tested. */
   val isExact: Boolean = parts.size == 1 && equations.forall(_.rejectsNulls) &&
     equations.flatMap(_.operands).forall { operand =>
-      Words.areExact(operand.value.dataType) && operand.value.semanticEquals(values(operand.atom).head)
+      Words.areExact(operand.value.dataType) && Equivalence.holds(operand.value, values(operand.atom).head)
     }
 
   def values(atom: Int): Seq[Expression] = parts.map(_.flatMap(_.operands).find(_.atom == atom).get.value)

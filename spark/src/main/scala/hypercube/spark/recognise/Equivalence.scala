@@ -1,0 +1,42 @@
+package hypercube.spark.recognise
+
+import scala.collection.mutable
+
+import org.apache.spark.sql.catalyst.expressions.{Attribute, ExprId, Expression, Literal}
+import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
+
+/**
+ * Tells when two expressions, or two plans, may stand for each other.
+ *
+ * Spark's `semanticEquals` and `sameResult` are too generous for that. They ignore the order of the terms of a sum or a
+ * conjunction, which decides how doubles round, whether integers overflow, and which condition guards which. So the
+ * operands must also come in the same order.
+ */
+private object Equivalence {
+
+  /** Equal for expressions that compute the same from the same columns. */
+  def key(expression: Expression): Any = expression.canonicalized -> operands(expression, identity)
+
+  def holds(one: Expression, other: Expression): Boolean = key(one) == key(other)
+
+  /** Spark also calls plans the same that draw their own random values, or whose VALUES differ by the sign of a zero. */
+  def holds(one: LogicalPlan, other: LogicalPlan): Boolean = (one eq other) ||
+    one.deterministic && one.sameResult(other) && operands(one) == operands(other) &&
+    values(one).corresponds(values(other))(_ eq _)
+
+  private def operands(expression: Expression, name: ExprId => Any): Seq[Any] = expression.collect {
+    case column: Attribute => name(column.exprId)
+    case constant: Literal => constant
+    case operator => operator.nodeName -> operator.children.size
+  }
+
+  /** Each copy of a plan has columns of its own, so they are named by where they first appear. */
+  private def operands(plan: LogicalPlan): Seq[Any] = {
+    val places = mutable.Map.empty[ExprId, Int]
+    plan.collectWithSubqueries { case node => node }.reverse.flatMap { node =>
+      (node.output ++ node.expressions).map(operands(_, places.getOrElseUpdate(_, places.size)))
+    }
+  }
+
+  private def values(plan: LogicalPlan) = plan.collectWithSubqueries { case local: LocalRelation => local.data }
+}
