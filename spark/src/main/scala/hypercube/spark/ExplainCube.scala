@@ -1,9 +1,12 @@
 package hypercube.spark
 
+import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.{BlockEstimate, Estimate}
-import hypercube.spark.round.{Round, Scans}
+import hypercube.spark.columns.InputEvaluationException
+import hypercube.spark.recognise.{CubeJoin, Materialized, Repeatability, SharedSubplan}
+import hypercube.spark.round.Round
 import org.apache.spark.sql.{Row, SparkSession, classic}
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.{Command, Join, LogicalPlan}
@@ -36,13 +39,19 @@ private object ExplainCube extends SparkStrategy {
   def estimate(session: classic.SparkSession, optimised: LogicalPlan): Estimate = {
     val blocks = Seq.newBuilder[BlockEstimate]
     val fallbacks, leftOut = Seq.newBuilder[String]
+    val visited = mutable.Set.empty[SharedSubplan]
+    def visitApart(part: LogicalPlan): Unit = visit(Plans.resume(session, part).optimizedPlan)
     def visit(plan: LogicalPlan): Unit = plan.collectWithSubqueries {
-      case CubeJoin(_, block, _) =>
-        val computed = block.sources.map(_.plan).filterNot(Scans.isPlain)
-        computed.foreach(input => visit(Plans.resume(session, input).optimizedPlan))
-        if (computed.isEmpty) blocks += new Round(session, block, Settings.tuning(session.sessionState.conf)).rehearse()
-        else
+      case cube @ CubeJoin(_, block, _) =>
+        val computed = block.sources.map(_.plan).filterNot(Repeatability.isPlain)
+        computed.foreach(visitApart)
+        if (computed.nonEmpty) {
           leftOut += s"the join of $block, since an input shuffles or is not deterministic, and must be computed first"
+        } else {
+          try blocks += new Round(session, block, Settings.tuning(session.sessionState.conf)).rehearse()
+          catch { case InputEvaluationException() => visitApart(cube.fallback) }
+        }
+      case Materialized(_, shared) => if (visited.add(shared)) visit(shared.optimised)
       case join: Join => fallbacks += RecogniseBlocks.whyNot(join)
     }
     session.withActive(visit(optimised))

@@ -7,6 +7,7 @@ import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{Estimate, Report}
 import hypercube.spark.family.Family
+import hypercube.spark.recognise.CubeJoin
 import org.apache.spark.sql.{Dataset, SparkSession}
 
 /** What a program beside the driver can ask of the engine. */

@@ -2,15 +2,27 @@ package hypercube.spark
 
 import hypercube.spark.rings.RingsFunction
 import org.apache.spark.sql.SparkSessionExtensions
+import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 
 /** Installs the join: `spark.sql.extensions=hypercube.spark.HypercubeExtension`. */
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectPlanNormalizationRule(_ => KeepUnrepeatableCtes)
+    extensions.injectPreCBORule(_ => ReopenBlocks)
+    extensions.injectPreCBORule(session => new ComputeOnce(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => RecogniseBlocks)
     extensions.injectPlannerStrategy(session => new PlanCubeJoins(session.asInstanceOf[SparkSession]))
     extensions.injectPlannerStrategy(_ => ExplainCube)
+    Seq(KeepOrderUnderLimit, ReadOutputOnce).foreach(injectExchangeRule(extensions, _))
     extensions.injectQueryStageOptimizerRule(new CountOtherRows(_))
     extensions.injectTableFunction(RingsFunction.description)
+  }
+
+  /** Runs a rule once Spark has placed its own exchanges. Adaptive plans have one hook for that, and the others another. */
+  private def injectExchangeRule(extensions: SparkSessionExtensions, rule: Rule[SparkPlan]): Unit = {
+    extensions.injectQueryStagePrepRule(_ => rule)
+    extensions.injectColumnar(_ => new ColumnarRule { override def preColumnarTransitions: Rule[SparkPlan] = rule })
   }
 }

@@ -1,44 +1,48 @@
 package hypercube.spark
 
-import org.apache.spark.sql.catalyst.expressions.SortOrder
-import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
-import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.internal.SQLConf
+import org.apache.spark.sql.catalyst.expressions.{Literal, RowOrdering}
+import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning, SinglePartition}
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.exchange._
+import org.apache.spark.sql.execution.joins.{BroadcastNestedLoopJoinExec, CartesianProductExec}
 
 /**
  * Spark reads an input twice to sort it, many times in a nested loop, and one partition after another to take its first
  * rows. Each would have the cells fetch their tiles again, so a join's output passes through a shuffle first.
+ *
+ * The rule works on the physical plan, which alone shows how each operator reads. It shuffles only rows whose order
+ * means nothing, or that lie in one partition and so keep their order.
  */
-private object ReadOutputOnce {
-  def apply(plan: LogicalPlan): LogicalPlan = plan match {
-    case LocalLimit(_, sort: Sort) => plan.withNewChildren(Seq(sort.mapChildren(apply)))
-    case LocalLimit(_, project @ Project(_, sort: Sort)) =>
-      plan.withNewChildren(Seq(project.copy(child = sort.mapChildren(apply))))
-    case LocalLimit(rows, child) if streamsFromCube(child) =>
-      LocalLimit(rows, Repartition(1, shuffle = true, plan.mapChildren(apply)))
-    case sort: Sort if sort.global && streamsFromCube(sort.child) =>
-      sort.copy(child = RepartitionByExpression(sort.order.map(_.child), apply(sort.child), None))
-    case ranged: RepartitionByExpression
-        if ranged.partitionExpressions.exists(_.isInstanceOf[SortOrder]) && streamsFromCube(ranged.child) =>
-      ranged.copy(child = RebalancePartitions(Nil, apply(ranged.child)))
-    case join: Join if mayLoop(join) =>
-      join.mapChildren(side => if (streamsFromCube(side)) RebalancePartitions(Nil, apply(side)) else apply(side))
+private object ReadOutputOnce extends Rule[SparkPlan] {
+  override def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
+    case ranged @ ShuffleExchangeExec(_: RangePartitioning, _, _, _) =>
+      ranged.mapChildren(shuffled(REBALANCE_PARTITIONS_BY_COL))
+    case loop @ (_: CartesianProductExec | _: BroadcastNestedLoopJoinExec) =>
+      loop.mapChildren(shuffled(REBALANCE_PARTITIONS_BY_COL))
+    case first: CollectLimitExec if first.limit >= 0 && streamsFromCube(first.child) =>
+      first.copy(child = ShuffleExchangeExec(SinglePartition, LocalLimitExec(first.limit, first.child)))
     // `randomSplit` sorts each partition, and trusts it to hold the same rows for every split.
-    case sample: Sample =>
-      sample.mapChildren(apply).transformDown {
-        case sort: Sort if !sort.global && streamsFromCube(sort.child) =>
-          val partitions = Some(SQLConf.get.numShufflePartitions)
-          sort.copy(child = RepartitionByExpression(sort.order.map(_.child), sort.child, partitions))
-      }
-    case _ => plan.mapChildren(apply)
+    case sample: SampleExec if sample.child.outputOrdering.nonEmpty => sample.mapChildren(shuffled(REPARTITION_BY_NUM))
   }
 
-  private def mayLoop(join: Join): Boolean = ExtractEquiJoinKeys.unapply(join).isEmpty ||
-    (join.hint.leftHint ++ join.hint.rightHint).exists(_.strategy.contains(SHUFFLE_REPLICATE_NL))
+  private def shuffled(origin: ShuffleOrigin)(plan: SparkPlan): SparkPlan = plan match {
+    case _ if !streamsFromCube(plan) => plan
+    case _: TakeOrderedAndProjectExec => ShuffleExchangeExec(SinglePartition, plan)
+    case _ if isCubeOutput(plan) =>
+      val keys = Literal(0) +: plan.output.filter(column => RowOrdering.isOrderable(column.dataType))
+      ShuffleExchangeExec(HashPartitioning(keys, conf.numShufflePartitions), plan, origin)
+    case _ => plan.mapChildren(shuffled(origin))
+  }
 
-  private def streamsFromCube(plan: LogicalPlan): Boolean = plan match {
-    case _: CubeJoin => true
-    case _: Aggregate | _: GlobalLimit | _: RepartitionByExpression | _: Window => false
+  private def isCubeOutput(plan: SparkPlan): Boolean = plan match {
+    case _: ProjectExec | _: FilterExec | _: LocalLimitExec => isCubeOutput(plan.children.head)
+    case _ => plan.isInstanceOf[CubeJoinExec]
+  }
+
+  private def streamsFromCube(plan: SparkPlan): Boolean = plan match {
+    case _: CubeJoinExec => true
+    case _: Exchange => false
     case _ => plan.children.exists(streamsFromCube)
   }
 }

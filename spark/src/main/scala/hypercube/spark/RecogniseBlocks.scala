@@ -1,7 +1,6 @@
 package hypercube.spark
 
-import hypercube.core.query.Query
-import hypercube.spark.recognise.{BlockReader, Joins, Totals}
+import hypercube.spark.recognise.{BlockReader, CubeJoin, Joins, Totals}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -12,22 +11,35 @@ import org.apache.spark.sql.catalyst.trees.TreePattern
  * and before it fixes the scans, so that the uses of one table can still be seen as such.
  */
 private object RecogniseBlocks extends Rule[LogicalPlan] {
-  override def apply(plan: LogicalPlan): LogicalPlan =
-    if (!Settings.isEnabled(conf) || plan.isStreaming || plan.isInstanceOf[RowLevelWrite]) plan
-    else {
-      def cube(root: LogicalPlan, needed: AttributeSet) = selfContained(root, plan).map(replace(root, _, needed, None))
+  def appliesTo(plan: LogicalPlan): Boolean =
+    Settings.isEnabled(conf) && !plan.isStreaming && !plan.isInstanceOf[RowLevelWrite]
 
-      val recognised = plan.transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) {
-        case whole @ Aggregate(_, _, input: Project, _) if input.deterministic =>
-          selfContained(input.child, plan).flatMap(subtotalled(whole, input, _)).getOrElse(whole)
-        case project @ Project(columns, root) => cube(root, project.references).fold(project)(Project(columns, _))
-        case join: Join => cube(join, join.outputSet).getOrElse(join)
+  override def apply(plan: LogicalPlan): LogicalPlan =
+    if (!appliesTo(plan)) plan
+    else
+      plan.transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) { case node =>
+        recognise(node).fold(node)(keepingOutput(node, _))
       }
-      if (recognised eq plan) plan else ReadOutputOnce(recognised)
-    }
 
   def whyNot(join: Join): String =
     if (Settings.isEnabled(conf)) Joins.leftToSpark(join) else s"${Joins.describe(join)}: pairwise joins were asked for"
+
+  private def recognise(node: LogicalPlan): Option[LogicalPlan] = node match {
+    case whole @ Aggregate(_, _, input: Project, _) if input.deterministic =>
+      Joins.blockAt(input.child).flatMap(subtotalled(whole, input, _))
+    case project @ Project(columns, root) =>
+      Joins.blockAt(root).map(joins => Project(columns, replace(root, joins, project.references, None)))
+    case join: Join =>
+      Joins.blockAt(join).map(joins => Project(join.output, replace(join, joins, join.outputSet, None)))
+    case _ => None
+  }
+
+  /** Some operators read their child's columns by position, and would read other memory if the columns moved. */
+  private def keepingOutput(before: LogicalPlan, after: LogicalPlan): LogicalPlan = {
+    def columns(plan: LogicalPlan) = plan.output.map(column => column.exprId -> column.dataType)
+    assert(columns(after) == columns(before), s"A block's columns changed from ${before.output} to ${after.output}")
+    after
+  }
 
   private def subtotalled(aggregate: Aggregate, input: Project, joins: Joins): Option[Aggregate] = {
     val plain = joins.inputs.flatMap(_.output).filter(column => !joins.aliases.contains(column.exprId))
@@ -39,6 +51,7 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
     }
   }
 
+  /** A plan that has at least the `needed` columns of `root`, in no particular order. */
   private def replace(
       root: LogicalPlan,
       joins: Joins,
@@ -51,36 +64,22 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
     val used = AttributeSet(columns.flatMap(_.references))
     val output = joins.inputs.flatMap(_.output).filter(used.contains).distinctBy(_.exprId)
     val (summed, added) = (subtotals.toSeq.flatMap(_.summed), subtotals.toSeq.flatMap(_.columns))
-    val block = BlockReader.read(joins, output ++ summed)
-    val cube = Project(columns ++ added, CubeJoin(output ++ added, block, subtotals.map(_ => Totals(summed.size))))
-    joins.afterwards.reduceOption(And).foldRight[LogicalPlan](cube)(Filter)
+    val totals = subtotals.map(_ => Totals(summed.size))
+    val ofOneTuple =
+      totals.toSeq.flatMap(_.ofOne(summed)).zip(added).map { case (value, as) => Alias(value, as.name)() }
+    val written = Project(output ++ ofOneTuple, Joins.withEveryColumn(root))
+    val cube = CubeJoin(output ++ added, BlockReader.read(joins, output ++ summed), totals)(written)
+    joins.afterwards.reduceOption(And).foldRight[LogicalPlan](Project(columns ++ added, cube))(Filter)
   }
+}
 
-  /**
-   * The block at `root`, if its inputs can be planned without the rest of the query. A WITH that Spark did not inline
-   * is taken in if nothing else reads it, and is then one source, computed once.
-   */
-  private def selfContained(root: LogicalPlan, query: LogicalPlan): Option[Joins] =
-    Some(root).filter(Joins.startAt).map(Joins.of).filter(_.inputs.size <= Query.MAX_ATOMS).flatMap { joins =>
-      lazy val own = BlockReader.bases(joins).collect { case reference: CTERelationRef => reference.cteId }
-      lazy val all = query.collectWithSubqueries { case reference: CTERelationRef => reference.cteId }
-      val inputs = joins.inputs.map(_.transformUpWithPruning(_.containsPattern(TreePattern.CTE)) {
-        case reference: CTERelationRef if own.count(_ == reference.cteId) == all.count(_ == reference.cteId) =>
-          query
-            .collectFirst { case definition: CTERelationDef if definition.id == reference.cteId => definition.child }
-            .fold[LogicalPlan](reference) { child =>
-              Project(
-                child.output.zip(reference.output).map { case (from, to) => Alias(from, to.name)(to.exprId) },
-                child)
-            }
-      })
-      val dependent = inputs.exists { input =>
-        val loops = input.collect { case loop: UnionLoop => loop.id }
-        input.collectWithSubqueries {
-          case _: CTERelationRef | _: DomainJoin => ()
-          case step: UnionLoopRef if !loops.contains(step.loopId) => ()
-        }.nonEmpty
-      }
-      Option.when(!dependent && !root.containsPattern(TreePattern.OUTER_REFERENCE))(joins.copy(inputs = inputs))
-    }
+/**
+ * Spark optimises a subquery by itself, and may then make a join of it, as it does of LATERAL. This gives the blocks of
+ * such a subquery back their written form, so that they are recognised together with the joins around them.
+ */
+private object ReopenBlocks extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp {
+    case cube: CubeJoin if cube.totals.isEmpty && cube.written.output.map(_.exprId) == cube.output.map(_.exprId) =>
+      cube.written
+  }
 }

@@ -3,6 +3,7 @@ package hypercube.spark.columns
 import scala.collection.mutable
 
 import hypercube.core.tile.{Bits, Chunk, Range, Rows}
+import hypercube.spark.columns.InputEvaluationException.marking
 import org.apache.commons.lang3.SerializationUtils
 import org.apache.spark.sql.catalyst.expressions._
 
@@ -84,7 +85,8 @@ final class Selector(selection: Selection) {
     private val row = new RowsRow(rows)
 
     def add(from: Int, to: Int): Unit =
-      for (at <- from until to) if (Bits.has(needed, at)) packer.add(projection(row.at(at))) else packer.addNulls()
+      for (at <- from until to)
+        if (Bits.has(needed, at)) packer.add(marking(projection(row.at(at)))) else packer.addNulls()
   }
 
   private def keep(rows: Rows, bits: Array[Long], ranges: Seq[Range]): Array[Long] =
@@ -93,7 +95,7 @@ final class Selector(selection: Selection) {
   private def keep(rows: Rows, bits: Array[Long], condition: Expression): Array[Long] = {
     val predicate = predicates.getOrElseUpdate(condition, Generated.predicate(unshared(condition)))
     val row = new RowsRow(rows)
-    Bits.keep(bits, at => predicate.eval(row.at(at)))
+    marking(Bits.keep(bits, at => predicate.eval(row.at(at))))
   }
 
   /** Spark gives each task its own copy, so its expressions keep state, such as a lambda's variable, and do not say so. */

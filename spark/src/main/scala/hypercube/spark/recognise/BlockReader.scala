@@ -102,15 +102,9 @@ final class BlockReader private (joins: Joins, output: Seq[Attribute]) {
     new Atom.Key(index, key)
   }
 
-  /**
-   * Hashes and bounds leave little for their own conditions to reject, so those wait for a finished tuple. They may
-   * not if another condition could raise an error without them before it.
-   */
-  private def schedule(condition: Expression): Query.Condition = {
-    def isNearlyKnown(any: Expression) = inequalities.get(any).forall(_.nonEmpty)
-    val late = isNearlyKnown(condition) && conditions.forall(any => isNearlyKnown(any) || Joins.cannotFail(any))
-    new Query.Condition(atomsOf(condition).map(1L << _).sum, late)
-  }
+  /** Hashes and bounds leave little for their own conditions to reject, so those wait for a finished tuple. */
+  private def schedule(condition: Expression): Query.Condition =
+    new Query.Condition(atomsOf(condition).map(1L << _).sum, inequalities.get(condition).forall(_.nonEmpty))
 
   private def spansAtoms(inequality: Inequality): Boolean =
     inequality.columns.exists { case (low, high) => atomOf(low.exprId) != atomOf(high.exprId) }
@@ -119,7 +113,7 @@ final class BlockReader private (joins: Joins, output: Seq[Attribute]) {
     val atom = atomOf(field.exprId)
     val value = inputs(atom).overBase(field)
     val divisor = implied.flatMap(_.divisor).exists { other =>
-      atomOf(other.exprId) == atom && inputs(atom).overBase(other).semanticEquals(value)
+      atomOf(other.exprId) == atom && Equivalence.holds(inputs(atom).overBase(other), value)
     }
     new Measure(
       s"${names(atom)}.${toPrettySQL(value)}",
@@ -155,7 +149,4 @@ object BlockReader {
 
   /** @param output columns of the inputs */
   def read(joins: Joins, output: Seq[Attribute]): Block = new BlockReader(joins, output).read()
-
-  /** What the inputs are once their filters and projections are taken off. */
-  def bases(joins: Joins): Seq[LogicalPlan] = joins.inputs.map(Input.of(_).base)
 }

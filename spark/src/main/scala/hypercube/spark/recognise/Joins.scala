@@ -5,6 +5,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.{ExistenceJoin, InnerLike}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern
+import org.apache.spark.sql.hypercube.Plans
 import org.apache.spark.sql.types.DateType
 
 /**
@@ -26,22 +27,41 @@ final case class Joins(
   def expand(expression: Expression): Expression = Joins.substitute(expression, aliases)
 
   private def where(condition: Expression): Joins = {
-    val (plain, others) = Joins.conjuncts(condition).partition(Joins.isPlain)
+    val (plain, others) = Joins.conjuncts(condition).partition(part => Joins.isPlain(part) && !needsItsGuards(part))
     copy(conditions = conditions ++ plain.flatMap(c => Joins.conjuncts(expand(c))), afterwards = afterwards ++ others)
   }
+
+  /** A cell would test it on tuples that an earlier condition is to remove afterwards. Keys and bounds it cannot spare. */
+  private def needsItsGuards(condition: Expression): Boolean =
+    afterwards.nonEmpty && !Joins.cannotFail(expand(condition)) && Inequality.of(expand(condition)).isEmpty &&
+      !isKey(expand(condition))
+
+  private def isKey(condition: Expression): Boolean = condition match {
+    case Equality(left, right) => readsOneInput(left) && readsOneInput(right)
+    case _ => false
+  }
+
+  private def readsOneInput(value: Expression): Boolean =
+    value.references.nonEmpty && inputs.exists(input => value.references.subsetOf(input.outputSet))
 }
 
 object Joins extends PredicateHelper {
 
+  /** A hint that asks for nothing. Spark's optimiser keeps it on its join, so it serves as a mark. */
+  private val FailedEarly = JoinHint(Some(HintInfo()), None)
+
+  /** The block at `root`, if there is one that a round can run. */
+  def blockAt(root: LogicalPlan): Option[Joins] = Option.when(startAt(root))(of(root)).filter(obstacle(root, _).isEmpty)
+
   /** Whether the plan is an inner join, or only filters and projections away from one. */
-  def startAt(plan: LogicalPlan): Boolean = plan match {
-    case join: Join => join.joinType.isInstanceOf[InnerLike] && !isHinted(join)
+  private def startAt(plan: LogicalPlan): Boolean = plan match {
+    case join: Join => join.joinType.isInstanceOf[InnerLike] && !isHinted(join) && join.hint != FailedEarly
     case Filter(condition, child) => condition.deterministic && startAt(child)
     case Project(columns, child) => columns.forall(isPlain) && startAt(child)
     case _ => false
   }
 
-  def of(plan: LogicalPlan): Joins = plan match {
+  private def of(plan: LogicalPlan): Joins = plan match {
     case _ if !startAt(plan) => Joins(Seq(plan), Nil, Nil, Map.empty)
     case Join(left, right, _, condition, _) =>
       val (l, r) = (of(left), of(right))
@@ -54,17 +74,48 @@ object Joins extends PredicateHelper {
       below.copy(aliases = below.aliases ++ defined(plan.expressions, below.aliases))
   }
 
+  /**
+   * The same joins, with every column of their inputs in the output. A condition that might decide otherwise a second
+   * time is left out, since it is among those that are tested afterwards.
+   */
+  def withEveryColumn(plan: LogicalPlan): LogicalPlan = {
+    def repeatable(condition: Expression) =
+      conjuncts(condition).filter(part => Repeatability.isRepeatable(Filter(part, OneRowRelation()))).reduceOption(And)
+    if (!startAt(plan)) plan
+    else
+      plan.mapChildren(withEveryColumn) match {
+        case Project(columns, child) => Project((columns ++ child.output).distinctBy(_.exprId), child)
+        case Filter(condition, child) => repeatable(condition).foldRight(child)(Filter)
+        case join: Join => join.copy(condition = join.condition.flatMap(repeatable))
+      }
+  }
+
+  /** The same joins, of which Spark is to do the last. Each of that one's sides is a block of its own. */
+  def leavingLastToSpark(plan: LogicalPlan): LogicalPlan = plan match {
+    case join: Join => join.copy(hint = FailedEarly)
+    case _ => plan.mapChildren(leavingLastToSpark)
+  }
+
   /** Why the join is not in a round. */
   def leftToSpark(join: Join): String = {
     val reason =
       if (!join.joinType.isInstanceOf[InnerLike]) "only inner joins run in the cube"
       else if (isHinted(join)) "a hint asks for one of Spark's joins"
+      else if (join.hint == FailedEarly) "a key or a filter raised an error on a row that an earlier join may remove"
       else if (join.isStreaming) "it joins a stream"
-      else if (of(join).inputs.size > Query.MAX_ATOMS) s"one round joins at most ${Query.MAX_ATOMS} tables"
-      else
-        "an input depends on the rest of the query, as in a correlated subquery, a recursion or a shared, non-deterministic WITH"
+      else obstacle(join, of(join)).getOrElse(Dependent)
     s"${describe(join)}: $reason"
   }
+
+  private val Dependent = "an input depends on the rest of the query, as in a correlated subquery or a recursion"
+
+  private def obstacle(root: LogicalPlan, joins: Joins): Option[String] =
+    if (joins.inputs.size > Query.MAX_ATOMS) Some(s"one round joins at most ${Query.MAX_ATOMS} tables")
+    else if (root.containsPattern(TreePattern.OUTER_REFERENCE) || !joins.inputs.forall(Plans.isSelfContained))
+      Some(Dependent)
+    else if (joins.inputs.map(_.outputSet.size).sum > AttributeSet(joins.inputs.flatMap(_.output)).size) {
+      Some("Spark has given two inputs the same columns")
+    } else None
 
   def describe(join: Join): String = {
     val kind = if (join.joinType.isInstanceOf[ExistenceJoin]) "EXISTENCE" else join.joinType.sql
@@ -72,10 +123,12 @@ object Joins extends PredicateHelper {
   }
 
   /** The most blocks that must run one after another to compute the plan. */
-  def rounds(plan: LogicalPlan): Int =
-    if (!plan.containsPattern(TreePattern.JOIN)) 0
-    else if (startAt(plan)) 1 + of(plan).inputs.map(rounds).max
-    else plan.children.map(rounds).maxOption.getOrElse(0)
+  def rounds(plan: LogicalPlan): Int = plan match {
+    case cube: CubeJoin => cube.block.round
+    case Materialized(_, shared) => rounds(shared.plan)
+    case _ if startAt(plan) => 1 + of(plan).inputs.map(rounds).max
+    case _ => (plan.children ++ plan.subqueries).map(rounds).maxOption.getOrElse(0)
+  }
 
   /** Whether any executor can evaluate it on a row alone, any number of times. */
   private[recognise] def isPlain(expression: Expression): Boolean =

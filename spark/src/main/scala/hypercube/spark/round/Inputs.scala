@@ -11,11 +11,12 @@ import scala.util.Try
 import hypercube.core.query.Query
 import hypercube.core.survey.{KeyFilter, Passes, Probe, Sketch}
 import hypercube.core.tile.Rows
-import hypercube.spark.recognise.{Block, Source}
+import hypercube.spark.recognise.{Block, Repeatability, Source}
 import hypercube.spark.site._
 import org.apache.spark.TaskContext
 import org.apache.spark.rdd.{RDD, UnionRDD}
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.ReplicatedRdd
 import org.apache.spark.storage.StorageLevel
 
 /**
@@ -142,12 +143,9 @@ private final class Inputs(session: SparkSession, desk: Desk, round: Int, block:
       new Opened(resident.scan, Keeping.Shared(resident.scan.id, columns, resident.rows), Some(resident))
     case None =>
       val scan = Scans.rows(session, source.plan, source.scanned, source.hint)
-      if (Scans.isPlain(source.plan)) new Opened(scan, Keeping.ForRound(scan.id), None)
-      else {
-        // What cannot be repeated is cut off from its lineage, so that losing it fails the query.
-        if (Scans.isRepeatable(source.plan)) scan.persist(StorageLevel.MEMORY_AND_DISK) else scan.localCheckpoint()
-        new Opened(scan, Keeping.BySpark, None)
-      }
+      if (Repeatability.isPlain(source.plan)) new Opened(scan, Keeping.ForRound(scan.id), None)
+      else if (!Repeatability.isRepeatable(source.plan)) new Opened(ReplicatedRdd.of(scan), Keeping.BySpark, None)
+      else new Opened(scan.persist(StorageLevel.MEMORY_AND_DISK), Keeping.BySpark, None)
   }
 }
 

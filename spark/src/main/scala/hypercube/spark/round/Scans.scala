@@ -2,20 +2,16 @@ package hypercube.spark.round
 
 import hypercube.core.tile.Rows
 import hypercube.spark.columns.Packer
-import org.apache.spark.NarrowDependency
 import org.apache.spark.rdd.RDD
-import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression, SubqueryExpression}
-import org.apache.spark.sql.catalyst.expressions.aggregate._
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.hypercube.Plans
-import org.apache.spark.sql.types.{DoubleType, FloatType}
 import org.apache.spark.sql.vectorized.ColumnarBatch
 
-/** Has Spark compute an input, and tells which inputs can simply be computed again. */
+/** Has Spark compute an input. */
 private[spark] object Scans {
 
   /** Gives at least the rows that pass the hint. A columnar scan goes straight into columns, with no row between. */
@@ -36,35 +32,6 @@ private[spark] object Scans {
   def statedRows(plan: LogicalPlan): Option[Long] = plan match {
     case table: DataSourceV2Relation => Option(table.table.properties.get("hypercube.rows")).map(_.toLong)
     case _ => None
-  }
-
-  /** Whether computing it moves no row, and gives the same rows in the same order every time. */
-  def isPlain(plan: LogicalPlan): Boolean = isRepeatable(plan) && !plan.exists {
-    case node if node.expressions.exists(SubqueryExpression.hasSubquery) => true
-    case _: Project | _: Filter | _: Union | _: Generate | _: Expand => false
-    case rdd: LogicalRDD => shuffles(rdd.rdd)
-    case cached: InMemoryRelation => !isPlain(cached.cacheBuilder.logicalPlan)
-    case node => node.children.nonEmpty
-  }
-
-  /** Whether computing a partition again gives the same rows, in some order. */
-  def isRepeatable(plan: LogicalPlan): Boolean = !plan.exists {
-    case node if !node.expressions.forall(_.deterministic) => true
-    case aggregate: Aggregate => aggregate.aggregateExpressions.exists(_.exists(dependsOnOrder))
-    case _: Project | _: Filter | _: Union | _: Generate | _: Expand | _: Join | _: Sort => false
-    case _: RepartitionByExpression | _: SubqueryAlias | _: View => false
-    case node => node.children.nonEmpty
-  }
-
-  private def dependsOnOrder(expression: Expression): Boolean = expression match {
-    case _: Count | _: Min | _: Max => false
-    case total @ (_: Sum | _: Average) => Seq(DoubleType, FloatType).contains(total.children.head.dataType)
-    case other => other.isInstanceOf[AggregateFunction]
-  }
-
-  private def shuffles(rdd: RDD[_]): Boolean = rdd.dependencies.exists {
-    case narrow: NarrowDependency[_] => shuffles(narrow.rdd)
-    case _ => true
   }
 
   private def columnarScan(plan: SparkPlan): Option[SparkPlan] = plan match {

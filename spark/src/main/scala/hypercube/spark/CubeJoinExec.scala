@@ -1,44 +1,51 @@
 package hypercube.spark
 
+import hypercube.spark.columns.InputEvaluationException
 import hypercube.spark.family.Family
-import hypercube.spark.recognise.{Block, Totals}
+import hypercube.spark.recognise.{Block, CubeJoin, Materialized, SharedSubplan, Totals}
 import hypercube.spark.round.Round
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.catalyst.plans.QueryPlan
-import org.apache.spark.sql.catalyst.plans.logical.{Join, LeafNode, LogicalPlan, Statistics}
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{LeafExecNode, SparkPlan, SparkStrategy}
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
+import org.apache.spark.sql.hypercube.Plans
 
-/**
- * A block of inner joins. It is a leaf, since its inputs are planned when it runs and knows what it wants of them.
- */
-final case class CubeJoin(output: Seq[Attribute], block: Block, totals: Option[Totals]) extends LeafNode {
-  override def innerChildren: Seq[QueryPlan[_]] = block.sources.map(_.plan)
-
-  /** Unknown, so that Spark does not broadcast it on a guess. */
-  override def computeStats(): Statistics = Statistics(conf.defaultSizeInBytes)
-}
-
-final case class CubeJoinExec(output: Seq[Attribute], @transient block: Block, totals: Option[Totals])
+/** Runs a [[CubeJoin]]. */
+final case class CubeJoinExec(output: Seq[Attribute], @transient block: Block, totals: Option[Totals])(
+    @transient private val fallback: LogicalPlan)
     extends LeafExecNode {
   @transient private lazy val joined = {
     val tuning = Settings.tuning(conf).copy(expectedRounds = Family.rounds(session))
     val audience = Watches.current(session).getOrElse(Watches.begin(session)).audience
-    Family
-      .output(session, block, totals, tuning, audience)
-      .getOrElse(new Round(session, block, tuning).run(totals, audience))
+    Family.output(session, block, totals, tuning, audience).getOrElse {
+      val round = new Round(session, block, tuning)
+      try round.run(totals, audience)
+      catch {
+        case InputEvaluationException() =>
+          audience.forget(round.progress)
+          Plans.resume(session, fallback).executedPlan.execute()
+      }
+    }
   }
 
   override protected def doExecute(): RDD[InternalRow] = joined
+
+  override protected def otherCopyArgs: Seq[AnyRef] = Seq(fallback)
+}
+
+/** Reads what is [[Materialized]]. */
+final case class MaterializedExec(output: Seq[Attribute], @transient shared: SharedSubplan) extends LeafExecNode {
+  override protected def doExecute(): RDD[InternalRow] = shared.rows
 }
 
 /** Plans the blocks, and takes note of the joins that are left. */
 private final class PlanCubeJoins(session: SparkSession) extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
-    case CubeJoin(output, block, totals) => Seq(CubeJoinExec(output, block, totals))
+    case cube: CubeJoin => Seq(CubeJoinExec(cube.output, cube.block, cube.totals)(cube.fallback))
+    case Materialized(output, shared) => Seq(MaterializedExec(output, shared))
     case join: Join =>
       if (!isAdapting(join)) Watches.current(session).foreach(_.leftToSpark(RecogniseBlocks.whyNot(join)))
       Nil

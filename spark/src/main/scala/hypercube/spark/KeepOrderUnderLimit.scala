@@ -1,0 +1,30 @@
+package hypercube.spark
+
+import org.apache.spark.sql.catalyst.plans.physical.{RangePartitioning, SinglePartition}
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec
+import org.apache.spark.sql.execution.python.EvalPythonExec
+
+/**
+ * Makes LIMIT and OFFSET count rows in the order of the sort below them.
+ *
+ * Spark plans a top-N only where at most one projection lies between the two. Otherwise it sorts into many partitions,
+ * gathers those in whatever order they arrive, and keeps the wrong rows. Here the sort ends in one partition instead.
+ */
+private object KeepOrderUnderLimit extends Rule[SparkPlan] {
+  override def apply(plan: SparkPlan): SparkPlan = plan.transformDown {
+    case cut @ (_: GlobalLimitExec | _: CollectLimitExec) =>
+      cut.mapChildren(sortedInOnePartition(cut.asInstanceOf[LimitExec].limit))
+  }
+
+  /** @param rows how many of the first rows are needed, or -1 for all */
+  private def sortedInOnePartition(rows: Int)(plan: SparkPlan): SparkPlan = plan match {
+    case sort @ SortExec(order, true, ShuffleExchangeExec(_: RangePartitioning, input, _, _), _) =>
+      if (rows >= 0 && rows < conf.topKSortFallbackThreshold) TakeOrderedAndProjectExec(rows, order, sort.output, input)
+      else sort.withNewChildren(Seq(ShuffleExchangeExec(SinglePartition, input)))
+    case _: ProjectExec | _: EvalPythonExec | _: LocalLimitExec | ShuffleExchangeExec(SinglePartition, _, _, _) =>
+      plan.mapChildren(sortedInOnePartition(rows))
+    case _ => plan
+  }
+}

@@ -1,0 +1,36 @@
+package hypercube.spark.recognise
+
+import hypercube.spark.columns.PackedRows
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.plans.QueryPlan
+import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.{Plans, ReplicatedRdd}
+
+/** A part of a query that is computed once, by the first of its readers to run, and stored for them all. */
+final class SharedSubplan(session: SparkSession, val plan: LogicalPlan) {
+  private val execution = Plans.resume(session, plan)
+
+  def optimised: LogicalPlan = execution.optimizedPlan
+
+  lazy val rows: RDD[InternalRow] = {
+    val schema = plan.schema
+    ReplicatedRdd.of(execution.executedPlan.execute().mapPartitions(PackedRows.all(_, schema))).flatMap(_.rows)
+  }
+
+  override def toString: String = "computed once"
+}
+
+/** One reader of a [[SharedSubplan]]. */
+final case class Materialized(output: Seq[Attribute], shared: SharedSubplan)
+    extends LeafNode
+    with MultiInstanceRelation {
+  override def innerChildren: Seq[QueryPlan[_]] = Seq(shared.plan)
+
+  override def computeStats(): Statistics = Statistics(shared.optimised.stats.sizeInBytes)
+
+  override def newInstance(): LogicalPlan = copy(output = output.map(_.newInstance()))
+}

@@ -1,0 +1,57 @@
+package org.apache.spark.sql.hypercube
+
+import scala.reflect.ClassTag
+
+import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, SparkEnv, SparkException, TaskContext}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.ExecutorCacheTaskLocation
+import org.apache.spark.storage.{RDDBlockId, StorageLevel}
+
+/**
+ * Rows that might differ if they were computed again. Two executors store each partition, so that either may be lost.
+ *
+ * Spark's own cache would not do. If it runs a task twice, it keeps both outputs under one name, and readers may get
+ * either. Here each attempt stores under a name of its own, and only the one that Spark accepts is ever read.
+ */
+final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD[T](owner, Nil) {
+  @transient private var stored: Array[ReplicatedRdd.Stored] = _
+
+  override protected def getPartitions: Array[Partition] = stored.toArray
+
+  override protected def getPreferredLocations(partition: Partition): Seq[String] =
+    Seq(stored(partition.index).location)
+
+  override def compute(partition: Partition, task: TaskContext): Iterator[T] = {
+    val block = SparkEnv.get.blockManager.get[T](partition.asInstanceOf[ReplicatedRdd.Stored].block).getOrElse {
+      throw new SparkException(
+        "Every copy was lost of rows that this query cannot compute again, such as those of a LIMIT. Run it again.")
+    }
+    new InterruptibleIterator(task, block.data.asInstanceOf[Iterator[T]])
+  }
+
+  /** Deletes the rows. */
+  def release(): Unit = if (!context.isStopped) context.unpersistRDD(id, blocking = false)
+}
+
+object ReplicatedRdd {
+  private final case class Stored(index: Int, block: RDDBlockId, location: String) extends Partition
+
+  /** Computes the rows now. */
+  def of[T: ClassTag](rows: RDD[T]): ReplicatedRdd[T] = {
+    val context = rows.context
+    val replicated = new ReplicatedRdd[T](context)
+    context.cleaner.foreach(_.registerRDDForCleanup(replicated))
+    val level = if (context.isLocal) StorageLevel.MEMORY_AND_DISK else StorageLevel.MEMORY_AND_DISK_2
+    replicated.stored = context.runJob(rows, store[T](replicated.id, level))
+    replicated
+  }
+
+  private def store[T: ClassTag](rdd: Int, level: StorageLevel): (TaskContext, Iterator[T]) => Stored = (task, rows) =>
+    {
+      val blocks = SparkEnv.get.blockManager
+      val block = RDDBlockId(rdd, task.taskAttemptId().toInt & Int.MaxValue)
+      if (!blocks.putIterator(block, rows, level)) throw new SparkException(s"$block could not be stored")
+      val here = blocks.blockManagerId
+      Stored(task.partitionId(), block, ExecutorCacheTaskLocation(here.host, here.executorId).toString)
+    }
+}

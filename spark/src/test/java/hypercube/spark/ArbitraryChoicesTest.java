@@ -1,0 +1,118 @@
+package hypercube.spark;
+
+import static org.apache.spark.sql.functions.udf;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * On several executors, rows leave a shuffle in no fixed order. SQL lets that order decide some things, such as which of
+ * several tied rows a LIMIT keeps. Each such choice must be made once, and nothing else may depend on the order.
+ */
+@Tag("slow")
+@Timeout(600)
+class ArbitraryChoicesTest {
+    private static final String TOP = "SELECT id FROM acc ORDER BY risk DESC LIMIT 100";
+    private static SparkSession spark;
+
+    @TempDir
+    static Path folder;
+
+    @BeforeAll
+    static void startExecutors() throws IOException {
+        Files.createDirectories(Path.of(System.getenv("SPARK_HOME"), "jars"));
+        spark = LocalSpark.start(
+                "local-cluster[4,2,1024]",
+                Map.of(
+                        "spark.executor.extraClassPath",
+                        System.getProperty("java.class.path"),
+                        "spark.scheduler.minRegisteredResourcesRatio",
+                        1,
+                        "spark.cores.max",
+                        8));
+        spark.conf().set("spark.sql.adaptive.coalescePartitions.enabled", false);
+        var accounts = folder.resolve("acc").toString();
+        spark.sql("SELECT id, pmod(hash(id), 7) AS risk, 'p' || id AS pad FROM range(0, 200000, 1, 16)")
+                .write()
+                .parquet(accounts);
+        spark.read().parquet(accounts).createOrReplaceTempView("acc");
+        spark.sql(
+                "CREATE TEMP VIEW w AS SELECT id, id AS src, (id + 1) % 5000 AS dst, id AS amount FROM range(0, 5000, 1, 8)");
+    }
+
+    @AfterAll
+    static void stopExecutors() {
+        spark.stop();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*), max(b.risk) FROM acc a JOIN acc b ON b.id = a.id WHERE a.id IN (%s) AND a.pad <> ''",
+                "SELECT 100 * count(*), max(b.risk) FROM acc a JOIN acc b ON b.id = a.id"
+                        + " WHERE a.id = (SELECT max(id) FROM (%s)) AND a.pad <> ''",
+                "WITH top AS (SELECT * FROM acc ORDER BY risk DESC LIMIT 100)"
+                        + " SELECT count(nullif(a.pad, '')), max(b.risk) FROM top a JOIN top b ON b.id = a.id",
+                "WITH top AS (%s) SELECT count(*), max(risk) FROM top JOIN acc USING (id) WHERE id IN (SELECT id FROM top)",
+                "WITH top AS (SELECT a.id, b.risk FROM acc a JOIN acc b USING (id) ORDER BY b.risk DESC LIMIT 100)"
+                        + " SELECT count(*), max(b.risk) FROM top a LEFT JOIN top b USING (id) WHERE b.risk + a.id > 0"
+            })
+    void aLimitThroughTiesChoosesOnceHoweverOftenItIsRead(String query) {
+        for (int run = 0; run < 3; run++) {
+            Outcome.of(spark, query.formatted(TOP)).assertAnswer(new Answer(List.of("100 | 6")));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"x DESC, i, j LIMIT 2", "x LIMIT 9 OFFSET 4998", "x OFFSET 4998"})
+    void theFirstRowsOfASortSurviveTheProjectionsAboveIt(String cut) {
+        var query = spark.sql("""
+                WITH top AS (SELECT a.id i, b.id j, a.amount x, b.amount y FROM w a JOIN w b ON b.src = a.dst ORDER BY %s)
+                SELECT i, j, x, x - y BETWEEN 0 AND 100 AS near FROM top""".formatted(cut));
+        var expected = new Answer(List.of("4999 | 0 | 4999 | false", "4998 | 4999 | 4998 | false"));
+        var out = folder.resolve(cut).toString();
+
+        Outcome.of(spark, () -> query).assertAnswer(expected).assertOneRound();
+        query.write().parquet(out);
+        assertEquals(expected.sorted(), Answer.of(spark.read().parquet(out)).sorted());
+    }
+
+    /** Whichever row of a risk gets a number, that number meets exactly one row of the other table. */
+    @Test
+    void anInputThatCannotBeComputedAgainOutlivesAnExecutor() {
+        var fuse = folder.resolve("blown").toString();
+        UDF1<Long, Long> crashOnce = value -> {
+            if (new File(fuse).createNewFile()) Runtime.getRuntime().halt(1);
+            return value;
+        };
+        spark.udf().register("crash_once", udf(crashOnce, DataTypes.LongType).asNondeterministic());
+        spark.conf().set("spark.hypercube.workers", 32);
+        try {
+            Outcome.of(spark, """
+                    SELECT count(*), count(DISTINCT id), sum(id) FROM (
+                      SELECT crash_once(n.id + b.id - n.place) AS id
+                      FROM (SELECT id, row_number() OVER (PARTITION BY id % 100 ORDER BY risk) AS place FROM acc) n
+                      JOIN acc b ON b.id = n.place)""").assertAnswer(new Answer(List.of("200000 | 200000 | 19999900000")));
+        } finally {
+            spark.conf().unset("spark.hypercube.workers");
+        }
+        assertTrue(new File(fuse).exists(), "an executor died");
+    }
+}

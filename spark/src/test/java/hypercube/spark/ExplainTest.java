@@ -1,0 +1,49 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** EXPLAIN covers every block of a query, or says which it has left out. It runs none of them. */
+@Tag("slow")
+class ExplainTest {
+    private static final String T = "WITH t AS (SELECT id AS src, id * 7 % 300 AS dst FROM range(300)) ";
+
+    private final SparkSession spark = LocalSpark.session(Map.of("spark.hypercube.workers", 8));
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM t JOIN LATERAL (SELECT b.dst FROM t a JOIN t b ON b.src = a.dst WHERE a.src = t.dst)",
+                "SELECT * FROM t LEFT JOIN LATERAL (SELECT b.dst FROM t a JOIN t b ON b.src = a.dst WHERE a.src < t.dst)",
+                "SELECT (SELECT max(b.dst) FROM t a JOIN t b ON b.src = a.dst WHERE a.src = t.dst) FROM t",
+                "SELECT * FROM t a JOIN t b ON b.src = a.dst AND b.src > a.src JOIN t c ON c.src = 900 DIV a.src - a.src % a.dst"
+            })
+    void agreesWithTheRun(String query) {
+        var explained = Hypercube.explain(spark.sql(T + query));
+        var run = Outcome.of(spark, T + query).report().estimate();
+
+        assertEquals(List.of(), explained.leftOut());
+        assertEquals(run.rows(), explained.rows());
+        assertEquals(run.fallbacks().size(), explained.fallbacks().size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM t JOIN LATERAL (SELECT count(*) AS n FROM t a JOIN t b ON b.src = a.dst) ON n > src",
+                ", top AS (SELECT a.* FROM t a JOIN t b ON b.src = a.dst LIMIT 9) SELECT * FROM top x JOIN top y ON x.src < y.dst"
+            })
+    void namesABlockThatAnotherFeeds(String query) {
+        var explained = Hypercube.explain(spark.sql(T + query));
+
+        assertEquals(1, explained.blocks().size(), explained::text);
+        assertFalse(explained.leftOut().isEmpty(), explained::text);
+    }
+}

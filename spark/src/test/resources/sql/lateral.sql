@@ -1,0 +1,28 @@
+CREATE TEMP VIEW t AS SELECT CAST(id + 1 AS INT) AS src, CAST((id + 1) % 3 + 1 AS INT) AS dst, 100 * id + 100 AS amount FROM range(3);
+
+-- A join inside an inner LATERAL is part of the block around it.
+SELECT t.src, l.amount FROM t JOIN LATERAL (SELECT b.amount FROM t a JOIN t b ON b.src = a.dst WHERE a.src = t.dst) l;
+--> 1 | 300
+--> 2 | 100
+--> 3 | 200
+
+-- Spark's nested loop reads the block inside an outer LATERAL twice, but the block's rows move once.
+SELECT t.src, l.amount FROM t LEFT JOIN LATERAL (SELECT b.amount FROM t a JOIN t b ON b.src = a.dst WHERE a.amount < t.amount) l;
+--> 1 | NULL
+--> 2 | 200
+--> 3 | 200
+--> 3 | 300
+--? left to Spark: 1
+
+-- NOT IN over two columns is such a loop too, and Spark makes it only after the block has been recognised.
+SELECT src FROM t WHERE (nullif(src, 0), nullif(amount, 0)) NOT IN (SELECT a.src, b.amount FROM t a JOIN t b ON b.src = a.dst);
+--> 1
+--> 2
+--> 3
+--? left to Spark: 1
+
+-- A block that counts for a LATERAL feeds the block around it.
+SELECT t.src, l.paths FROM t JOIN LATERAL (SELECT count(*) AS paths FROM t a JOIN t b ON b.src > a.dst) l ON l.paths > t.src;
+--> 1 | 3
+--> 2 | 3
+--? rounds: 2
