@@ -46,7 +46,10 @@ final class ClusterCommand {
         @Option(names = "--machines", paramLabel = "N", description = "At least 3 (default: as before, or 4).")
         Optional<Integer> machines = Optional.empty();
 
-        @Option(names = "--cores", paramLabel = "C", description = "Of each executor (default: an equal share).")
+        @Option(
+                names = "--cores",
+                paramLabel = "C",
+                description = "Of each executor (default: an equal share, at least 2).")
         Optional<String> cores = Optional.empty();
 
         @Option(names = "--memory", paramLabel = "SIZE", description = "Each executor's heap, such as 2g.")

@@ -21,6 +21,9 @@ public record Shape(Optional<Integer> machines, Map<String, String> settings) {
     private static final int USUAL_MACHINES = 4;
     private static final int MOST_MACHINES = 254;
 
+    /** Real executors run several tasks at once, so a local one does too, however small the computer. */
+    private static final int FEWEST_USUAL_CORES = 2;
+
     /** The cluster file that follows from {@code earlier}, which is empty for a new cluster. */
     String clusterFile(String earlier) throws IOException {
         var properties = new Properties();
@@ -52,7 +55,9 @@ public record Shape(Optional<Integer> machines, Map<String, String> settings) {
     private Map<String, String> shares(int count) {
         var hardware = Hardware.here();
         var asked = settings.getOrDefault("worker.cores", "");
-        int cores = asked.matches("[1-9]\\d{0,3}") ? Integer.parseInt(asked) : Math.max(1, hardware.cores() / count);
+        int cores = asked.matches("[1-9]\\d{0,3}")
+                ? Integer.parseInt(asked)
+                : Math.max(FEWEST_USUAL_CORES, hardware.cores() / count);
         var lines = new LinkedHashMap<String, String>();
         lines.put("data", "machines");
         lines.put("secure", "false");

@@ -12,6 +12,12 @@ import org.junit.jupiter.api.Test;
 
 class ShapeTest {
     @Test
+    void executorsHaveSeveralCoresUnlessOneIsAskedFor() throws IOException {
+        assertTrue(coresOfManyMachines(Map.of()) > 1);
+        assertEquals(1, coresOfManyMachines(Map.of("worker.cores", "1")));
+    }
+
+    @Test
     void aClusterKeepsItsAddressesAndSettingsWhenItGrows() throws IOException {
         var first = new Shape(Optional.of(3), Map.of("worker.memory", "1g")).clusterFile("");
         assertEquals(first, new Shape(Optional.empty(), Map.of()).clusterFile(first));
@@ -22,5 +28,10 @@ class ShapeTest {
         assertEquals(small.sizes(), grown.sizes());
         assertTrue(
                 grown.machines().stream().allMatch(machine -> machine.address().startsWith("127.")));
+    }
+
+    private static int coresOfManyMachines(Map<String, String> settings) throws IOException {
+        var file = new Shape(Optional.of(250), settings).clusterFile("");
+        return ClusterFile.parse(file, Path.of("/home")).sizes().workerCores().orElseThrow();
     }
 }
