@@ -54,6 +54,7 @@ def parser():
     clients.add_argument("--launcher", type=Path, default=HERE.parent / "hypercube", help="of another checkout")
     lab = argparse.ArgumentParser(add_help=False)
     lab.add_argument("--machines", type=int, default=5)
+    lab.add_argument("--cores", type=int, default=4, help="of each executor, however many there are here (default: 4)")
     lab.add_argument("--unprivileged", action="store_true", help="do without namespaces and mounts, even as root")
 
     options = command(strike, clients, lab)
@@ -157,7 +158,8 @@ def running_cluster(options):
     os.environ["HYPERCUBE_NO_BUILD"] = "1"
     folder = new_folder(options)
     abilities = cluster.abilities(ISOLATED in os.environ)
-    with contextlib.closing(cluster.Cluster(folder, options.launcher.resolve(), options.machines, abilities)) as lab:
+    lab = cluster.Cluster(folder, options.launcher.resolve(), options.machines, options.cores, abilities)
+    with contextlib.closing(lab):
         lab.start()
         yield lab, new_traffic(options, folder, lab.gateways())
 

@@ -28,7 +28,7 @@ def abilities(isolated):
 
 
 class Cluster:
-    def __init__(self, folder, launcher, size, abilities):
+    def __init__(self, folder, launcher, size, cores, abilities):
         self.launcher = launcher
         self.abilities = abilities
         self.config = folder / "cluster.conf"
@@ -41,7 +41,7 @@ class Cluster:
         self.config.write_text(
             f"machines = {' '.join(names)}\n"
             f"addresses = {' '.join(self.network.addresses[name] for name in names)}\n"
-            f"data = {self._disks}\nsecure = false\nworker.cores = 1\nworker.memory = 1g\n"
+            f"data = {self._disks}\nsecure = false\nworker.cores = {cores}\nworker.memory = 1g\n"
         )
         clock = self._disks / "clock.so" if "clock" in abilities else None
         if clock:

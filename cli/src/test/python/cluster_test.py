@@ -17,7 +17,7 @@ class OnACluster(unittest.TestCase):
     def setUpClass(cls):
         cls.cluster = LocalCluster(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="hypercube-")))
         cls.addClassCleanup(cls.cluster.run, "down")
-        cls.cluster.up("--machines=4", "--cores=1", "--memory=512m", "--set=gateway.memory=1g")
+        cls.cluster.up("--machines=4", "--cores=2", "--memory=512m", "--set=gateway.memory=1g")
         with cls.cluster.session() as spark:
             cls.cluster.append(spark)
 

@@ -34,7 +34,7 @@ class GatewaysTest {
     void executorsGoWhereTheQueriesAre(@TempDir Path folder) throws Exception {
         var terminal = new Terminal(folder);
         try {
-            var cluster = terminal.json("cluster", "up", "--machines", "3", "--cores", "1", "--memory", "1g");
+            var cluster = terminal.json("cluster", "up", "--machines", "3", "--cores", "4", "--memory", "1g");
             List<String> urls =
                     LocalCluster.at(folder.resolve(".hypercube")).orElseThrow().gatewayUrls();
             SparkSession first = Sessions.remote(urls.get(0));

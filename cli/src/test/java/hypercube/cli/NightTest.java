@@ -74,7 +74,7 @@ class NightTest {
     @Test
     void aNightOutlivesAFrozenGateway() throws Exception {
         try {
-            var cluster = terminal.json("cluster", "up", "--machines", "3", "--cores", "1", "--memory", "1g");
+            var cluster = terminal.json("cluster", "up", "--machines", "3", "--cores", "4", "--memory", "1g");
             var gateways = cluster.get("gateways").get(0).asText() + ","
                     + cluster.get("gateways").get(1).asText();
             terminal.json("load", "edges=edges", "--connect", gateways);

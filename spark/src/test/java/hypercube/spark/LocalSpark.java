@@ -6,8 +6,8 @@ import org.apache.spark.sql.SparkSession;
 
 /** The Spark that the tests of a JVM share, with the extension installed. */
 public final class LocalSpark {
-    public static final int CORES =
-            Integer.getInteger("cores", Math.min(8, Runtime.getRuntime().availableProcessors()));
+    public static final int CORES = Integer.getInteger(
+            "cores", Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors())));
 
     private static SparkSession shared;
 

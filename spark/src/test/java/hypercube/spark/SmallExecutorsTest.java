@@ -36,7 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(900)
 class SmallExecutorsTest {
     private static final int HEAP_MIB = 512;
-    private static final int CORES = Math.max(1, LocalSpark.CORES / 2);
+    private static final int CORES = Math.max(2, LocalSpark.CORES / 2);
 
     private static SparkSession cluster;
 

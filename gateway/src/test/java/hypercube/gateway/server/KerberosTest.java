@@ -91,7 +91,7 @@ class KerberosTest {
         Path file = Files.writeString(
                 folder.resolve("gateway.properties"),
                 recipe + """
-                spark.master = local-cluster[1,1,1024]
+                spark.master = local-cluster[1,2,1024]
                 spark.ui.enabled = false
                 spark.executor.extraClassPath = %s
                 spark.executor.extraJavaOptions = @%s %s
