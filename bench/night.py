@@ -18,11 +18,15 @@ from pathlib import Path
 import batch
 import engine
 import machine
+import night_folder
+import varied
 
+WORKLOADS = {"varied": varied, "batch": batch}
 TODAY = "ts >= TIMESTAMP_NTZ '2026-12-29 00:00:00'"
 
 
 def add_options(parser):
+    parser.add_argument("--workload", choices=WORKLOADS, default="varied", help="which night (default: varied)")
     parser.add_argument("--queries", type=int, default=200)
     parser.add_argument("--warm-up", type=int, default=10, metavar="N", help="untimed queries first, on a cluster")
     parser.add_argument("--day-load", action="store_true", help="append the newest day first, and count its time")
@@ -54,7 +58,7 @@ def measure(options, record):
 
         victim = options.kill[0] if options.kill else None
         main = ours[victim or "night"]
-        record.figure(f"night of {options.queries} queries: {statistics.median(main.seconds):.1f} s")
+        record.figure(f"{options.workload} night of {options.queries} queries: {statistics.median(main.seconds):.1f} s")
         if options.query_beside:
             compare_waits(nights, record)
         if options.unshared:
@@ -123,7 +127,7 @@ class Nights:
 
     def time_once(self, name, *words, victim=None, queries=None):
         folder = self.record.folder / f"batch-{queries or self.options.queries}"
-        batch.write_batch(folder, queries or self.options.queries, self.options.seed)
+        self._write(folder, queries or self.options.queries)
         for option in ("parallel", "gateways"):
             if getattr(self.options, option):
                 words += (f"--{option}", getattr(self.options, option))
@@ -171,7 +175,7 @@ class Nights:
         options = self.options
         if queries and (options.machines or options.home or options.connect):
             with tempfile.TemporaryDirectory() as folder:
-                batch.write_batch(Path(folder, "batch"), queries, options.seed)
+                self._write(Path(folder, "batch"), queries)
                 self.system.run("night", Path(folder, "batch"), "--out", Path(folder, "out"), *words)
 
     def ask(self):
@@ -181,6 +185,9 @@ class Nights:
         report = self.system.run("query", file, "--version", self.first_version, "--out", out)
         self.record.expect(out, file.read_text())
         return report["seconds"][0]
+
+    def _write(self, folder, queries):
+        night_folder.write(folder, WORKLOADS[self.options.workload].draw(queries, self.options.seed))
 
     def _keep_asking(self, ended):
         while not ended.is_set():

@@ -1,0 +1,26 @@
+"""A night's folder, as `hypercube night` takes it: a folder for each analyst, with five queries in it."""
+
+import sys
+from pathlib import Path
+
+QUERIES_EACH = 5
+
+
+def write(out, queries):
+    """Writes the queries, which are pairs of a name and its SQL."""
+    for number, (name, sql) in enumerate(queries):
+        analyst, place = divmod(number, QUERIES_EACH)
+        folder = out / f"analyst-{analyst:03}"
+        folder.mkdir(parents=True, exist_ok=True)
+        (folder / f"{place}-{name}.sql").write_text(sql)
+
+
+def main(draw, usage):
+    """The command line of a workload: OUT [QUERIES=2000] [SEED=1]."""
+
+    def run(out, queries=2000, seed=1):
+        write(Path(out), draw(int(queries), int(seed)))
+
+    if not 2 <= len(sys.argv) <= 4:
+        sys.exit(usage)
+    run(*sys.argv[1:])
