@@ -87,3 +87,5 @@ def count_rows(files, run, workers, record):
     record.figure(f"shuffled / estimate, {workers} workers: {min(accuracies):.3f} to {max(accuracies):.3f}")
     record.figure(f"worker_rows_max x {workers} workers, in all: {charged / 1e6:.0f} million")
     record.ratio(f"that / textbook, {workers} workers", [charged], [max(textbook, 1)])
+    savings = [report["textbook_rows"] / max(report["shuffled_rows"], 1) for report in reports]
+    record.figure(f"textbook / shuffled for the median query, {workers} workers: {statistics.median(savings):.2f}")
