@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -75,6 +76,24 @@ class CommandsTest {
         assertEquals(estimate.get("estimated_rows"), report.get("estimated_rows"));
         assertEquals(1, report.get("shuffle_rounds").asInt());
         assertTrue(query.err().contains("Estimate:"), query.err());
+    }
+
+    @Test
+    void eachBlocksEstimateIsPrintedOnceAndTheTotalLast() throws Exception {
+        var query = terminal.run("query", """
+                SELECT count(*) FROM (SELECT src FROM (%s) GROUP BY src) ring
+                JOIN edges onward ON onward.src = ring.src
+                LEFT JOIN edges back ON back.dst = onward.src""".formatted(TRIANGLE), "--json");
+        var report = query.with(0).json();
+        var printed = query.err()
+                .lines()
+                .filter(line -> line.startsWith("Estimate"))
+                .map(line -> line.replaceFirst(".*?(\\d+) rows.*", "$1"))
+                .toList();
+        var reported = new ArrayList<>(report.get("blocks").findValuesAsText("estimated_rows"));
+        assertEquals(2, reported.size());
+        reported.add(report.get("estimated_rows").asText());
+        assertEquals(reported, printed, query.err());
     }
 
     @Test

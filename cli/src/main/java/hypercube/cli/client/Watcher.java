@@ -2,7 +2,10 @@ package hypercube.cli.client;
 
 import hypercube.cli.terminal.Progress;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.spark.sql.Row;
@@ -19,7 +22,7 @@ public final class Watcher {
         final Gateway gateway;
         final String id;
         volatile boolean cancelled;
-        String estimate = "";
+        List<String> printedParagraphs = List.of();
 
         Watched(Gateway gateway, String id) {
             this.gateway = gateway;
@@ -79,11 +82,7 @@ public final class Watcher {
         if (watched != job) {
             return;
         }
-        String estimate = status.getAs("text");
-        if (estimate != null && !estimate.equals(job.estimate)) {
-            progress.note(estimate.startsWith(job.estimate) ? estimate.substring(job.estimate.length()) : estimate);
-            job.estimate = estimate;
-        }
+        Optional.ofNullable(status.<String>getAs("text")).ifPresent(estimate -> printWhatIsNew(job, estimate));
         switch (status.<String>getAs("state")) {
             case "queued" -> progress.show("not yet started, " + elapsed.toSeconds() + " s");
             case "running" ->
@@ -91,5 +90,14 @@ public final class Watcher {
                         status.<Double>getAs("progress"), status.getAs("phase") + ", " + elapsed.toSeconds() + " s");
             default -> {}
         }
+    }
+
+    /** An estimate grows as its blocks are planned, and not only at its end. Two blocks may read the same. */
+    private void printWhatIsNew(Watched job, String estimate) {
+        var paragraphs = List.of(estimate.strip().split("\n\n"));
+        var news = new ArrayList<>(paragraphs);
+        job.printedParagraphs.forEach(news::remove);
+        news.forEach(progress::note);
+        job.printedParagraphs = paragraphs;
     }
 }

@@ -1,5 +1,6 @@
 package hypercube.core.report;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,14 +35,20 @@ public record Estimate(List<BlockEstimate> blocks, List<String> fallbacks, List<
         return fields;
     }
 
-    /** The plan in an analyst's words. */
+    /**
+     * The plan in an analyst's words. Each block and each remark is a paragraph, so that a client that follows a growing
+     * estimate can print only the new ones. Several blocks are followed by their total.
+     */
     public String text() {
-        var text = new StringBuilder();
-        blocks.forEach(block -> text.append(block.text()));
-        fallbacks.forEach(join -> text.append("Left to Spark: ").append(join).append('\n'));
-        leftOut.forEach(
-                part -> text.append("Not in this estimate: ").append(part).append('\n'));
-        return text.isEmpty() ? "The query has no join.\n" : text.toString();
+        var paragraphs = new ArrayList<String>();
+        blocks.forEach(block -> paragraphs.add(block.text()));
+        if (blocks.size() > 1) {
+            paragraphs.add(
+                    "Estimate in all: %,d rows shuffled, by %d blocks of joins\n".formatted(rows(), blocks.size()));
+        }
+        fallbacks.forEach(join -> paragraphs.add("Left to Spark: " + join + "\n"));
+        leftOut.forEach(part -> paragraphs.add("Not in this estimate: " + part + "\n"));
+        return paragraphs.isEmpty() ? "The query has no join.\n" : String.join("\n", paragraphs);
     }
 
     private long sum(ToLongFunction<BlockEstimate> figure) {
