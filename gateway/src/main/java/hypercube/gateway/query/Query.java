@@ -174,7 +174,10 @@ public final class Query {
 
     /** Hears from the engine before a block's rows move. Throwing keeps them where they are. */
     synchronized void estimated(Estimate soFar) {
-        estimate = soFar;
+        // Blocks side by side are announced by threads of their own, so an earlier estimate may arrive later.
+        if (estimate == null || soFar.blocks().size() >= estimate.blocks().size()) {
+            estimate = soFar;
+        }
         long limit = request.user().estimatedRows();
         if (soFar.rows() > limit) {
             throw new CodedException(

@@ -1,11 +1,14 @@
 package hypercube.gateway.query;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.report.BlockEstimate;
 import hypercube.core.report.Estimate;
 import hypercube.gateway.access.User;
 import hypercube.spark.Hypercube;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -15,6 +18,15 @@ import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class QueryTest {
+    @Test
+    void anEstimateThatIsOvertakenOnItsWayHidesNoLaterBlock() {
+        var query = new Query(new Request("1", User.operator("ann"), "ann", "run", "", false), "", Optional.empty());
+        var block = new BlockEstimate(1, 1, Map.of(), List.of(), 100, 100, 100, 0, 0, List.of());
+        query.estimated(new Estimate(List.of(block, block), List.of(), List.of()));
+        query.estimated(new Estimate(List.of(block), List.of(), List.of()));
+        assertEquals(200, query.status().estimate().orElseThrow().rows());
+    }
+
     /** The engine's lock holds the status up where it reads the phase, which may turn to joining meanwhile. */
     @Test
     void aStatusHasEveryEstimateThatCameBeforeItsPhaseWasRead() throws Exception {
