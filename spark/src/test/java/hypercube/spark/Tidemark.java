@@ -17,7 +17,7 @@ final class Tidemark {
     static final long TRANSFERS = Long.getLong("transfers", 200_000);
 
     private static final Path DEFINITION = Path.of("../store/src/main/resources/hypercube/store/tidemark.sql");
-    private static final Path QUERIES = Path.of("../bench/queries");
+    static final Path QUERIES = Path.of("../bench/queries");
     private static final Path DATA = Path.of("target", "tidemark-" + TRANSFERS).toAbsolutePath();
     private static final List<String> TABLES = List.of("accounts", "devices", "transfers");
 
@@ -69,7 +69,8 @@ final class Tidemark {
     }
 
     private static void write() throws IOException {
-        var spark = LocalSpark.session();
+        // The files are the same on any computer, since plans depend on the order in which rows are sampled.
+        var spark = LocalSpark.session(Map.of("spark.sql.leafNodeDefaultParallelism", 8));
         var script =
                 Files.readString(DEFINITION).replace("${rows}", "" + TRANSFERS).replace("${seed}", "1");
         for (String statement : script.split("(?m);$")) {
