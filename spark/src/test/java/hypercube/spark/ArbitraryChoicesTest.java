@@ -70,6 +70,10 @@ class ArbitraryChoicesTest {
                         + " WHERE a.id = (SELECT max(id) FROM (%s)) AND a.pad <> ''",
                 "WITH top AS (SELECT * FROM acc ORDER BY risk DESC LIMIT 100)"
                         + " SELECT count(nullif(a.pad, '')), max(b.risk) FROM top a JOIN top b ON b.id = a.id",
+                "SELECT count_if((SELECT count(*) FROM range(3) r WHERE r.id - 3 < o.id) = 3), max(risk)"
+                        + " FROM (SELECT * FROM acc ORDER BY risk DESC LIMIT 100) o",
+                "WITH o AS (SELECT * FROM acc ORDER BY risk DESC LIMIT 100) SELECT count(pad), max(risk) FROM o"
+                        + " WHERE EXISTS (SELECT 1 FROM range(3) r WHERE r.id - 3 < o.id HAVING count(*) = 3)",
                 "WITH top AS (%s) SELECT count(*), max(risk) FROM top JOIN acc USING (id) WHERE id IN (SELECT id FROM top)",
                 "WITH top AS (SELECT a.id, b.risk FROM acc a JOIN acc b USING (id) ORDER BY b.risk DESC LIMIT 100)"
                         + " SELECT count(*), max(b.risk) FROM top a LEFT JOIN top b USING (id) WHERE b.risk + a.id > 0"

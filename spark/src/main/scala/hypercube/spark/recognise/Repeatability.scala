@@ -20,9 +20,11 @@ import org.apache.spark.sql.types.{DecimalType, DoubleType, FloatType}
 object Repeatability {
 
   /** Whether computing a partition again gives the same rows, in some order. */
-  def isRepeatable(plan: LogicalPlan): Boolean = plan.collectWithSubqueries { case node => node }.forall { node =>
-    node.expressions.forall(_.deterministic) && ignoresOrder(node)
-  }
+  def isRepeatable(plan: LogicalPlan): Boolean =
+    plan.collectWithSubqueries { case node => node }.forall(isRepeatableStep)
+
+  /** The same for one operator, given that its children and subqueries give the same rows. */
+  def isRepeatableStep(node: LogicalPlan): Boolean = node.expressions.forall(_.deterministic) && ignoresOrder(node)
 
   /** Whether computing it moves no row, and gives the same rows in the same order every time. */
   def isPlain(plan: LogicalPlan): Boolean = isRepeatable(plan) && !plan.exists {

@@ -1,0 +1,92 @@
+package hypercube.spark
+
+import scala.util.Try
+
+import hypercube.spark.recognise.Repeatability.{isRepeatable, isRepeatableStep}
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.codegen.CodegenFallback
+import org.apache.spark.sql.catalyst.optimizer.PullupCorrelatedPredicates
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, JOIN, OUTER_REFERENCE}
+import org.apache.spark.sql.types.{BooleanType, DataType}
+
+/**
+ * Marks the unrepeatable parts of a query that Spark's optimiser is about to copy. It would go on to prune each copy
+ * differently, and [[ComputeOnce]] could then no longer tell that they were one.
+ */
+private object MarkUnrepeatable extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan =
+    if (RecogniseBlocks.appliesTo(plan)) fenceOuterRows(keepFromInlining(plan)) else plan
+
+  /** Spark inlines a WITH at each place that reads it, unless it is not deterministic. */
+  private def keepFromInlining(plan: LogicalPlan): LogicalPlan = {
+    def references(part: LogicalPlan) = part.collectWithSubqueries { case use: CTERelationRef => use.cteId }
+    lazy val uses = references(plan).groupMapReduce(identity)(_ => 1)(_ + _).withDefaultValue(0)
+    lazy val definitions = plan.collectWithSubqueries { case cte: CTERelationDef => cte.id -> cte }.toMap
+    def variesOnceInlined(cte: CTERelationDef): Boolean = !isRepeatable(cte.child) ||
+      references(cte).filter(uses(_) == 1).flatMap(definitions.get).exists(variesOnceInlined)
+    plan.transformUpWithPruning(_.containsPattern(CTE) && plan.containsPattern(JOIN)) {
+      case cte: CTERelationDef if uses(cte.id) > 1 && cte.deterministic && variesOnceInlined(cte) =>
+        cte.copy(child = Filter(NondeterministicTrue(), cte.child))
+    }
+  }
+
+  /**
+   * To decorrelate some subqueries, Spark computes the outer rows a second time for the values that the subquery will
+   * be asked about, its domain. Any WITH may lie below those rows.
+   */
+  private def fenceOuterRows(plan: LogicalPlan): LogicalPlan =
+    if (!plan.containsPattern(OUTER_REFERENCE) || isRepeatable(plan)) plan
+    else if (plan.collectFirstWithSubqueries { case node if needsDomain(node) => node }.isEmpty) plan
+    else
+      plan.transformUpWithSubqueries {
+        case node if node.isInstanceOf[CTERelationDef] || needsDomain(node) => node.mapChildren(fenced)
+      }
+
+  private def needsDomain(node: LogicalPlan): Boolean = node.subqueries.exists(_.containsPattern(OUTER_REFERENCE)) && {
+    val alone = node.mapChildren(child => LocalRelation(child.output))
+    Try(PullupCorrelatedPredicates(alone)).fold(_ => true, _.subqueries.exists(_.exists(_.isInstanceOf[DomainJoin])))
+  }
+
+  private def fenced(plan: LogicalPlan): LogicalPlan = plan match {
+    case _: OptimizationFence => plan
+    case _ if isRepeatableStep(plan) || dependsOnOutside(plan) =>
+      plan.mapChildren(fenced).transformExpressions { case inner: SubqueryExpression =>
+        inner.withNewPlan(fenced(inner.plan))
+      }
+    case _ => OptimizationFence(plan)(new Object)
+  }
+
+  /** An outer row or a recursion's last step, but not a WITH, which will have been inlined or shared in time. */
+  private def dependsOnOutside(plan: LogicalPlan): Boolean =
+    plan.exists(node =>
+      node.isInstanceOf[UnionLoopRef] || node.expressions.exists(_.exists(_.isInstanceOf[OuterReference])))
+}
+
+/** Always true. It tells Spark that the rows it filters are not deterministic. */
+private final case class NondeterministicTrue() extends LeafExpression with Nondeterministic with CodegenFallback {
+  override def dataType: DataType = BooleanType
+
+  override def nullable: Boolean = false
+
+  override protected def initializeInternal(partition: Int): Unit = ()
+
+  override protected def evalInternal(row: InternalRow): Any = true
+}
+
+/**
+ * Lets no filter or projection through, so that all copies of its child keep the same rows and columns.
+ *
+ * @param identity is the same for all those copies
+ */
+private final case class OptimizationFence(child: LogicalPlan)(val identity: AnyRef) extends UnaryNode {
+  override def output: Seq[Attribute] = child.output
+
+  override def references: AttributeSet = child.outputSet
+
+  override protected def otherCopyArgs: Seq[AnyRef] = Seq(identity)
+
+  override protected def withNewChildInternal(other: LogicalPlan): LogicalPlan = OptimizationFence(other)(identity)
+}
