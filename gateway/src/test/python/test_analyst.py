@@ -57,7 +57,7 @@ def test_work_outside_the_cube_shows_progress(ann):
     with ThreadPoolExecutor() as threads:
         threads.submit(ann.sql, "CALL run(:sql, id => 'half')", {"sql": half_endless})
         try:
-            while (status := ann.sql("CALL status('half', 100)").first()).progress == 0:
+            while (status := ann.sql("CALL status('half', 100)").first()).progress < 0.5:
                 pass
         finally:
             ann.sql("CALL cancel('half')")
