@@ -1,7 +1,9 @@
 package hypercube.store.table;
 
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.parquet.column.ParquetProperties;
 import org.apache.parquet.hadoop.ParquetWriter;
 import org.apache.parquet.hadoop.api.WriteSupport;
 import org.apache.parquet.io.DelegatingPositionOutputStream;
@@ -14,6 +16,13 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetWriteSupport;
 public final class RowWriterBuilder extends ParquetWriter.Builder<InternalRow, RowWriterBuilder> {
     public RowWriterBuilder(FSDataOutputStream out) {
         super(new Target(out));
+        try {
+            // The factory is a public extension point of Parquet's, but this builder has no method that passes it on.
+            var encodings = (ParquetProperties.Builder) FieldUtils.readField(this, "encodingPropsBuilder", true);
+            encodings.withValuesWriterFactory(new CollisionProofDictionary.Factory());
+        } catch (IllegalAccessException forbidden) {
+            throw new IllegalStateException(forbidden);
+        }
     }
 
     @Override
