@@ -13,7 +13,8 @@ abstract class Command implements Callable<Integer> {
             names = "--home",
             paramLabel = "DIR",
             order = 100,
-            description = "An embedded store, or a cluster made by `cluster up` (default: .hypercube).")
+            description =
+                    "A local folder with an embedded store, or with a cluster made by `cluster up` (default: .hypercube).")
     Path home = Path.of(".hypercube");
 
     @Option(

@@ -1,12 +1,17 @@
 package hypercube.cli;
 
 import hypercube.gateway.Failure;
+import hypercube.store.disk.Locations;
+import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.logging.LogManager;
+import org.apache.commons.lang3.StringUtils;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The command line. Every command ends in one of the exit codes of {@link ErrorCode}, or in 0. */
@@ -49,10 +54,19 @@ public final class Main {
         LogManager.getLogManager().reset();
         Locale.setDefault(Locale.US);
         return new CommandLine(new Main())
+                .registerConverter(Path.class, Main::localPath)
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler(Main::rejectArguments)
                 .execute(arguments);
+    }
+
+    private static Path localPath(String argument) {
+        try {
+            return Locations.local(argument);
+        } catch (CodedException refusal) {
+            throw new TypeConversionException(StringUtils.removeEnd(refusal.reason(), "."));
+        }
     }
 
     private static int rejectArguments(ParameterException wrong, String[] arguments) {

@@ -1,12 +1,12 @@
 package hypercube.cli;
 
 import hypercube.cli.client.SqlFile;
+import hypercube.store.disk.Locations;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import picocli.CommandLine.Parameters;
 
 /** A query on the command line. */
@@ -21,6 +21,6 @@ final class SqlArgument {
             return new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
         }
         boolean namesFile = new File(sqlOrFile).exists() || sqlOrFile.matches("\\S*/\\S*|.*\\.sql");
-        return namesFile ? SqlFile.read(Path.of(sqlOrFile)) : sqlOrFile;
+        return namesFile ? SqlFile.read(Locations.local(sqlOrFile)) : sqlOrFile;
     }
 }

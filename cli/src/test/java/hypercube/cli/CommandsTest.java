@@ -170,6 +170,21 @@ class CommandsTest {
                 List.of("BAD_OPTION", "TABLE=PATH", "load", "edges"),
                 List.of("BAD_OPTION", "--workers", "query", TRIANGLE, "--workers", "0"),
                 List.of("BAD_OPTION", "06:00", "night", "batch", "--out", "never", "--deadline", "dawn"),
+                List.of("BAD_OPTION", "--home.*never://b/s", "load", "t=more.csv", "--home", "never://b/s"),
+                List.of("BAD_OPTION", "--home.*URL", "cluster", "up", "--home", "never://b/s"),
+                List.of(
+                        "BAD_OPTION",
+                        "s3a://b",
+                        "cluster",
+                        "up",
+                        "--home",
+                        "never",
+                        "--set",
+                        "spark.hypercube.store=s3a://b"),
+                List.of("BAD_OPTION", "s3a", "load", "t=s3a://b/t.csv"),
+                List.of("BAD_OPTION", "s3a://b/out", "query", TRIANGLE, "--out", "s3a://b/out"),
+                List.of("BAD_OPTION", "s3a://b/out", "night", "batch", "--out", "s3a://b/out"),
+                List.of("BAD_OPTION", "URL", "night", "hdfs://nn/batch", "--out", "never"),
                 List.of("BAD_OPTION", "sc://", "versions", "--connect", "http://gateway"));
     }
 
@@ -183,6 +198,6 @@ class CommandsTest {
         var message = ended.json().at("/error/message").asText();
         assertTrue(message.matches("(?s).*" + example.get(1) + ".*"), message);
         assertTrue(ended.err().endsWith("hypercube: " + message + "\n"), ended.err());
-        assertFalse(terminal.has("never"));
+        assertFalse(terminal.has("never") || terminal.has("never:"));
     }
 }

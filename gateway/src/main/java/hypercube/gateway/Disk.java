@@ -1,6 +1,7 @@
 package hypercube.gateway;
 
 import hypercube.gateway.internals.Engine;
+import hypercube.store.disk.Locations;
 import hypercube.store.disk.VerifiedOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,7 +30,7 @@ public final class Disk {
 
     public static FileSystem of(Path path) throws IOException {
         String scheme = path.toUri().getScheme();
-        return scheme == null || scheme.equals("file") ? LOCAL : path.getFileSystem(HADOOP);
+        return scheme == null || scheme.equals("file") ? LOCAL : Locations.fileSystemOf(path, HADOOP);
     }
 
     /** Whether file systems take each of the path's names, with room for what our drafts add to one. */

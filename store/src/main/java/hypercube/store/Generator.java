@@ -2,6 +2,7 @@ package hypercube.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hypercube.store.disk.Locations;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
@@ -39,7 +40,7 @@ public final class Generator {
                     "Generate at least %d transfers, not %d.".formatted(LEAST_TRANSFERS, transfers));
         }
         try {
-            return write(define(caller.newSession(), transfers, seed), new Path(out));
+            return write(define(caller.newSession(), transfers, seed), Locations.writable(out));
         } catch (IOException failure) {
             throw new CodedException(ErrorCode.FAILED, "Cannot write %s: %s".formatted(out, failure), failure);
         }
@@ -62,7 +63,7 @@ public final class Generator {
     }
 
     private static Map<String, Long> write(SparkSession spark, Path out) throws IOException {
-        FileSystem system = out.getFileSystem(spark.sessionState().newHadoopConf());
+        FileSystem system = Locations.fileSystemOf(out, spark.sessionState().newHadoopConf());
         for (String table : TABLES) {
             if (system.exists(new Path(out, table))) {
                 throw new CodedException(ErrorCode.OUTPUT_EXISTS, new Path(out, table) + " exists already.");

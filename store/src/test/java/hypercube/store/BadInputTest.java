@@ -42,7 +42,8 @@ class BadInputTest {
         assertRefused(
                 FILE_NOT_FOUND, "holds no", Files.createDirectory(it.folder().resolve("empty")));
         assertRefused(FILE_NOT_FOUND, "Cannot find", "");
-        assertRefused(FILE_NOT_FOUND, "Cannot find", "nosuch://host/file");
+        assertRefused(BAD_OPTION, "no file system is installed for nosuch", "nosuch://host/file");
+        assertRefused(BAD_OPTION, "no file system is installed for s3a", "s3a://bucket/file.csv");
         assertFails(BAD_OPTION, "cannot name a table", () -> it.replace("../t=x.csv"));
     }
 

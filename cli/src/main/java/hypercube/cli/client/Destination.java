@@ -2,6 +2,7 @@ package hypercube.cli.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hypercube.gateway.Json;
+import hypercube.store.disk.Locations;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -11,11 +12,12 @@ public sealed interface Destination permits LocalFolder, ClusterFolder {
     String REPORT = "_report.json";
 
     static Destination of(String out) {
-        return isUrl(out) ? new ClusterFolder(out.replaceAll("/+$", "")) : new LocalFolder(Path.of(out));
-    }
-
-    static boolean isUrl(String path) {
-        return path.matches("[a-zA-Z][a-zA-Z0-9+.-]*:/.*");
+        if (!Locations.isUrl(out)) {
+            return new LocalFolder(Path.of(out));
+        }
+        // The gateway would refuse it too, but only after the runs of --repeat.
+        Locations.writable(out);
+        return new ClusterFolder(out.replaceAll("/+$", ""));
     }
 
     Destination resolve(String relativePath);

@@ -1,5 +1,6 @@
 package hypercube.cli.client;
 
+import hypercube.store.disk.Locations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,7 @@ import org.apache.commons.io.FileUtils;
 public record Generation(long transfers, long seed, String out) {
     /** Returns each table's rows. A plain path is written by this process, whatever cluster there is. */
     public SortedMap<String, Long> run(Gateways gateways, Watcher watcher) throws IOException {
-        if (Destination.isUrl(out)) {
+        if (Locations.isUrl(out)) {
             return write(out, gateways.current(), watcher);
         }
         var url = "file:" + Path.of(out).toAbsolutePath().normalize();

@@ -1,5 +1,6 @@
 package hypercube.cli.client;
 
+import hypercube.store.disk.Locations;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
@@ -25,7 +26,7 @@ public record Source(String table, String path) {
 
     /** Where the cluster finds the data, after an upload if it cannot see this machine's files. */
     List<String> urlsFor(Gateways gateways) {
-        if (Destination.isUrl(path)) {
+        if (Locations.isUrl(path)) {
             return List.of(path);
         }
         var local = Path.of(path).toAbsolutePath().normalize();

@@ -1,5 +1,6 @@
 package hypercube.cluster.layout;
 
+import hypercube.store.disk.Locations;
 import hypercube.store.error.CodedException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,7 +61,7 @@ public final class ClusterFile {
                         entries.take("worker.memory", Entries::heapMebibytes),
                         entries.take("gateway.memory", Entries::heapMebibytes),
                         entries.take("namenode.memory", Entries::heapMebibytes)),
-                entries.takeAll("spark."),
+                sparkSettings(),
                 hadoopSettings());
         entries.requireAllTaken();
         return layout;
@@ -133,6 +134,13 @@ public final class ClusterFile {
         return Map.copyOf(ports);
     }
 
+    /** A store that no gateway could use is refused here, before any is started. */
+    private Map<String, String> sparkSettings() {
+        var settings = entries.takeAll("spark.");
+        Optional.ofNullable(settings.get("spark.hypercube.store")).ifPresent(Locations::writable);
+        return settings;
+    }
+
     private Map<String, String> hadoopSettings() {
         var settings = new HashMap<String, String>();
         Stream.of("dfs.", "fs.", "ha.", "hadoop.", "ipc.").forEach(prefix -> settings.putAll(entries.takeAll(prefix)));
@@ -140,6 +148,6 @@ public final class ClusterFile {
     }
 
     private Optional<Path> path(String key) {
-        return entries.take(key, text -> folder.resolve(text).normalize());
+        return entries.take(key, text -> folder.resolve(Locations.local(text)).normalize());
     }
 }

@@ -44,6 +44,10 @@ public record LocalCluster(Path file, Layout layout) {
 
     /** Makes the cluster if there is none, starts whichever of its machines are down, and waits for it. */
     public static Status up(Path home, Shape shape, Consumer<String> notes) throws IOException, InterruptedException {
+        if (!Files.exists(home)) {
+            // A mistake must leave no folder behind.
+            ClusterFile.parse(shape.clusterFile(""), home.toAbsolutePath());
+        }
         Files.createDirectories(home);
         try (var turn = FileChannel.open(home.resolve("cluster.lock"), CREATE, WRITE)) {
             turn.lock();

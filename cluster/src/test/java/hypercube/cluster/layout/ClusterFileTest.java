@@ -79,6 +79,9 @@ class ClusterFileTest {
             port.master = 80                 | from 1024 to 65535
             worker.memory = 3                | at least 512m
             secure = no                      | neither true nor false
+            data = hdfs://nn/data            | data: 'hdfs://nn/data' is a URL
+            secrets = s3a://b/keys           | secrets: 's3a://b/keys' is a URL
+            spark.hypercube.store = s3a://b/ | Cannot write to 's3a://b/'
             gatways = m1 m2                  | there is no setting 'gatways'
             """)
     void aMistakeIsNamed(String line, String complaint) {

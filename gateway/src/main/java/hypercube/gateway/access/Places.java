@@ -1,6 +1,7 @@
 package hypercube.gateway.access;
 
 import hypercube.gateway.Disk;
+import hypercube.store.disk.Locations;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.regex.Pattern;
@@ -20,14 +21,10 @@ public record Places(Path results) {
         boolean relative = !place.startsWith("/") && !place.contains(":");
         String url = relative ? home(user) + "/" + place : place;
         check(user, url);
-        try {
-            if (!place.isBlank() && Disk.canName(place)) {
-                return new Path(url);
-            }
-        } catch (IllegalArgumentException malformed) {
-            // Reported below, like a blank one.
+        if (place.isBlank() || !Disk.canName(place)) {
+            throw new CodedException(ErrorCode.BAD_OPTION, "'" + place + "' is neither a path nor a URL.");
         }
-        throw new CodedException(ErrorCode.BAD_OPTION, "'" + place + "' is neither a path nor a URL.");
+        return Locations.writable(url);
     }
 
     public void check(User user, String url) {

@@ -6,6 +6,7 @@ import hypercube.gateway.access.Places;
 import hypercube.gateway.access.User;
 import hypercube.gateway.access.Users;
 import hypercube.gateway.result.Spool;
+import hypercube.store.disk.Locations;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.File;
@@ -58,7 +59,7 @@ public final class Desk {
         this.users = users;
         admission = new Admission(Setting.QUERIES.count(conf), Setting.ANALYST_WAITING.count(conf));
         audit = new AuditLog(
-                Setting.NAME.text(conf), Setting.AUDIT_FILE.find(conf).map(java.nio.file.Path::of));
+                Setting.NAME.text(conf), Setting.AUDIT_FILE.find(conf).map(Locations::local));
     }
 
     /** @param users none if every client is trusted as an operator */
@@ -82,7 +83,7 @@ public final class Desk {
     /** One of the gateway's own folders, which stand beside the store's. */
     public static Path folder(SparkConf conf, String name) {
         String store = Setting.STORE.text(conf);
-        return new Path(store.contains(":") ? new Path(store) : new Path(new File(store).toURI()), name);
+        return new Path(Locations.isUrl(store) ? Locations.writable(store) : new Path(new File(store).toURI()), name);
     }
 
     /** A session that an admitted query has opened for its own work, as a load does, acts for that query's user. */

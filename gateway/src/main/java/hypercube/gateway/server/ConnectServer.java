@@ -4,10 +4,10 @@ import hypercube.gateway.Setting;
 import hypercube.gateway.callers.Callers;
 import hypercube.gateway.internals.ConnectService;
 import hypercube.gateway.query.Desk;
+import hypercube.store.disk.Locations;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkConf;
@@ -34,7 +34,7 @@ final class ConnectServer {
                 .addService(ConnectService.start(spark));
         Setting.CALLERS_FOLDER.find(conf).ifPresent(folder -> {
             var copy = Desk.folder(conf, "callers/" + Setting.NAME.text(conf));
-            new Callers(address, Path.of(folder), copy, Duration.ofSeconds(PING_SECONDS)).watch(server);
+            new Callers(address, Locations.local(folder), copy, Duration.ofSeconds(PING_SECONDS)).watch(server);
         });
         // The last to be added is the first to be passed, so strangers are never noted.
         server.intercept(new Door(desk));

@@ -4,6 +4,7 @@ import hypercube.gateway.Setting;
 import hypercube.gateway.access.FunctionGuard;
 import hypercube.gateway.access.TypeGuard;
 import hypercube.gateway.query.Desk;
+import hypercube.store.disk.Locations;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
@@ -43,8 +44,8 @@ final class Security {
         if (!conf.getBoolean(Setting.SECURE.key(), !loopback)) {
             return Optional.empty();
         }
-        String adminToken =
-                Files.readString(Path.of(Setting.ADMIN_TOKEN_FILE.text(conf))).strip();
+        String adminToken = Files.readString(Locations.local(Setting.ADMIN_TOKEN_FILE.text(conf)))
+                .strip();
         if (adminToken.length() < MIN_TOKEN_LENGTH) {
             throw new IllegalArgumentException("The token of admin needs " + MIN_TOKEN_LENGTH + " characters or more.");
         }
@@ -79,8 +80,8 @@ final class Security {
         keys.load(null, null);
         Path file = Files.createTempFile("hypercube-pages", ".p12");
         file.toFile().deleteOnExit();
-        try (var key = Files.newInputStream(Path.of(Setting.TLS_KEY.text(conf)));
-                var chain = Files.newInputStream(Path.of(Setting.TLS_CERTIFICATE.text(conf)));
+        try (var key = Files.newInputStream(Locations.local(Setting.TLS_KEY.text(conf)));
+                var chain = Files.newInputStream(Locations.local(Setting.TLS_CERTIFICATE.text(conf)));
                 var out = Files.newOutputStream(file)) {
             keys.setKeyEntry(
                     "gateway",

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The SQL surface, in the embedded mode. */
 class ProceduresTest {
@@ -82,6 +84,16 @@ class ProceduresTest {
         assertEquals(
                 ErrorCode.OUTPUT_EXISTS,
                 failure("CALL run(:sql, :out)", arguments).code());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s3a://bucket/out", "gs://bucket/out", "file://host/out", "hdfs:///out", "http://host/out"})
+    void aPlaceThatCannotBePublishedToIsRefused(String url) {
+        for (String call :
+                List.of("run('SELECT 1', :url)", "generate(100, 1, :url)", "save(:url, '')", "recall(:url)")) {
+            var failure = failure("CALL " + call, Map.of("url", url));
+            assertEquals(ErrorCode.BAD_OPTION, failure.code(), failure.message());
+        }
     }
 
     @Test

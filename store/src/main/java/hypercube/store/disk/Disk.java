@@ -20,15 +20,10 @@ public interface Disk {
     record Entry(String name, Instant modified) {}
 
     static Disk at(String root, Configuration hadoop) {
-        Path path = new Path(root);
-        String scheme = path.toUri().getScheme();
-        return switch (scheme == null ? "file" : scheme) {
-            case "file" -> new LocalDisk(java.nio.file.Path.of(path.toUri().getPath()));
-            case "hdfs" -> new HdfsDisk(path, hadoop);
-            default ->
-                throw new CodedException(
-                        ErrorCode.BAD_OPTION, "A store needs a local folder or an hdfs:// URL, not " + root + ".");
-        };
+        Path path = Locations.writable(root);
+        return "hdfs".equals(path.toUri().getScheme())
+                ? new HdfsDisk(path, hadoop)
+                : new LocalDisk(java.nio.file.Path.of(path.toUri().getPath()));
     }
 
     Path root();

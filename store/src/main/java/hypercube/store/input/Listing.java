@@ -2,6 +2,7 @@ package hypercube.store.input;
 
 import static org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName;
 
+import hypercube.store.disk.Locations;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.FileNotFoundException;
@@ -14,7 +15,6 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.fs.UnsupportedFileSystemException;
 import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
 
 /**
@@ -27,7 +27,7 @@ record Listing(Optional<Path> folder, List<FileStatus> files) {
     static Listing of(String location, Configuration hadoop) {
         try {
             Path path = new Path(location);
-            FileSystem system = path.getFileSystem(hadoop);
+            FileSystem system = Locations.fileSystemOf(path, hadoop);
             boolean literal = system.exists(path);
             FileStatus[] matches = literal ? new FileStatus[] {system.getFileStatus(path)} : system.globStatus(path);
             if (matches == null || matches.length == 0) {
@@ -44,7 +44,7 @@ record Listing(Optional<Path> folder, List<FileStatus> files) {
             }
             Optional<FileStatus> folder = Optional.of(matches[0]).filter(match -> literal && match.isDirectory());
             return new Listing(folder.map(FileStatus::getPath), files);
-        } catch (IllegalArgumentException | FileNotFoundException | UnsupportedFileSystemException bad) {
+        } catch (IllegalArgumentException | FileNotFoundException bad) {
             throw new CodedException(
                     ErrorCode.FILE_NOT_FOUND, "Cannot find '%s': %s".formatted(location, bad.getMessage()), bad);
         } catch (IOException failure) {
