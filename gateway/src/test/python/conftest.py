@@ -1,4 +1,4 @@
-"""One secure gateway, as a process of its own, for the stock Python client. PythonClientTest says how to start it."""
+"""Gateways, each a process of its own, for the stock Python client. PythonClientTest says how to start one."""
 
 import datetime
 import json
@@ -55,33 +55,37 @@ def write_certificate(folder):
 
 
 class Gateway:
+    """A gateway that trusts every client as an operator."""
+
     def __init__(self, folder):
         self.folder = folder
-        self.port, self.http_port, self.pages_port = free_port(), free_port(), free_port()
-        write_certificate(folder)
-        os.environ["GRPC_DEFAULT_SSL_ROOTS_FILE_PATH"] = str(folder / "cert.pem")
-        (folder / "admin").write_text(ADMIN_TOKEN)
-        (folder / "gateway.properties").write_text(f"""
+        self.port, self.http_port = free_port(), free_port()
+        self.process = None
+
+    def settings(self):
+        return f"""
             spark.master=local[4]
             spark.driver.host=127.0.0.1
             spark.ui.port=0
-            spark.ssl.ui.port={self.pages_port}
             spark.sql.shuffle.partitions=4
-            spark.authenticate.secret={SECRET}
-            spark.hypercube.store={folder}/store
+            spark.hypercube.store={self.folder}/store
             spark.hypercube.gateway.port={self.port}
             spark.hypercube.gateway.httpPort={self.http_port}
-            spark.hypercube.gateway.secure=true
             spark.hypercube.gateway.queries=16
-            spark.hypercube.gateway.tls.certificate={folder}/cert.pem
-            spark.hypercube.gateway.tls.key={folder}/key.pem
-            spark.hypercube.gateway.adminTokenFile={folder}/admin
-            spark.hypercube.gateway.auditFile={folder}/audit.jsonl
-            """)
+            spark.hypercube.gateway.auditFile={self.folder}/audit.jsonl
+            """
+
+    def start(self):
+        (self.folder / "gateway.properties").write_text(self.settings())
         self.process = subprocess.Popen(
-            json.loads(os.environ["GATEWAY_COMMAND"]) + [folder / "gateway.properties"],
+            json.loads(os.environ["GATEWAY_COMMAND"]) + [self.folder / "gateway.properties"],
             env=os.environ | {"SPARK_LOCAL_IP": "127.0.0.1"},
         )
+        self.await_ready()
+
+    def kill(self):
+        self.process.kill()
+        self.process.wait()
 
     def await_ready(self):
         for _ in range(600):
@@ -95,23 +99,54 @@ class Gateway:
     def page(self, name):
         return urllib.request.urlopen(f"http://127.0.0.1:{self.http_port}/{name}").read().decode()
 
-    def connect(self, token, more=""):
-        return SparkSession.builder.remote(f"sc://localhost:{self.port}/;use_ssl=true;token={token}{more}").create()
+    def connect(self):
+        return SparkSession.builder.remote(f"sc://127.0.0.1:{self.port}").create()
 
     def audit(self):
         return [json.loads(line) for line in (self.folder / "audit.jsonl").read_text().splitlines()]
 
 
-@pytest.fixture(scope="session")
-def gateway():
+class SecureGateway(Gateway):
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.pages_port = free_port()
+        write_certificate(folder)
+        os.environ["GRPC_DEFAULT_SSL_ROOTS_FILE_PATH"] = str(folder / "cert.pem")
+        (folder / "admin").write_text(ADMIN_TOKEN)
+
+    def settings(self):
+        return super().settings() + f"""
+            spark.ssl.ui.port={self.pages_port}
+            spark.authenticate.secret={SECRET}
+            spark.hypercube.gateway.secure=true
+            spark.hypercube.gateway.tls.certificate={self.folder}/cert.pem
+            spark.hypercube.gateway.tls.key={self.folder}/key.pem
+            spark.hypercube.gateway.adminTokenFile={self.folder}/admin
+            """
+
+    def connect(self, token, more=""):
+        return SparkSession.builder.remote(f"sc://localhost:{self.port}/;use_ssl=true;token={token}{more}").create()
+
+
+def running(kind):
     with tempfile.TemporaryDirectory() as folder:
-        started = Gateway(pathlib.Path(folder))
+        started = kind(pathlib.Path(folder))
         try:
-            started.await_ready()
+            started.start()
             yield started
         finally:
-            started.process.kill()
-            started.process.wait()
+            started.kill()
+
+
+@pytest.fixture(scope="session")
+def gateway():
+    yield from running(SecureGateway)
+
+
+@pytest.fixture(scope="session")
+def open_gateway():
+    """For tests that load tables of their own, or that kill the gateway and start it again."""
+    yield from running(Gateway)
 
 
 @pytest.fixture(scope="session")

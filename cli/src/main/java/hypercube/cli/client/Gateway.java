@@ -83,7 +83,7 @@ public final class Gateway {
 
     /** Runs any statement, and hands over its result with the schema. */
     public <T> T withResultOf(String sql, Function<Dataset<Row>, T> reader) {
-        return unlessLost(() -> reader.apply(session.sql(sql)));
+        return unlessLost(() -> Sessions.read(session, sql, reader));
     }
 
     /** Interrupts every statement of a remote session. An embedded one has only Spark jobs to stop. */

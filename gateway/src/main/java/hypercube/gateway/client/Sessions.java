@@ -5,12 +5,16 @@ import hypercube.gateway.internals.Remote;
 import hypercube.gateway.query.Desk;
 import hypercube.gateway.query.Workers;
 import hypercube.gateway.sql.DriverSettings;
+import hypercube.store.catalog.VersionScope;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
+import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
@@ -48,7 +52,25 @@ public final class Sessions {
     /** Runs a statement with named arguments, in one round trip. */
     public static List<Row> call(SparkSession session, String sql, Map<String, ?> arguments) {
         return session instanceof org.apache.spark.sql.classic.SparkSession
-                ? session.sql(sql, Map.<String, Object>copyOf(arguments)).collectAsList()
+                ? asOneRequest(
+                        session,
+                        () -> session.sql(sql, Map.<String, Object>copyOf(arguments))
+                                .collectAsList())
                 : Remote.call(session, sql, arguments);
+    }
+
+    /** Runs any statement, and hands over its result with the schema. */
+    public static <T> T read(SparkSession session, String sql, Function<Dataset<Row>, T> reader) {
+        return asOneRequest(session, () -> reader.apply(session.sql(sql)));
+    }
+
+    /** Does for an embedded session what a gateway does for each of its requests. */
+    private static <T> T asOneRequest(SparkSession session, Supplier<T> statement) {
+        if (session instanceof org.apache.spark.sql.classic.SparkSession) {
+            try (var scope = VersionScope.open(session.sparkContext())) {
+                return statement.get();
+            }
+        }
+        return statement.get();
     }
 }

@@ -11,6 +11,9 @@ import hypercube.store.error.ErrorCode;
 import hypercube.store.version.Hold;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -29,11 +32,18 @@ public final class Run {
     private static final String POOL = "spark.scheduler.pool";
     private static final long POLL_MILLIS = 20;
 
+    /** The local properties that make a thread's jobs a query's. */
+    private static final List<String> JOB_PROPERTIES =
+            List.of("spark.jobGroup.id", "spark.job.description", "spark.job.interruptOnCancel", POOL, Desk.CALLER);
+
     private final Desk desk;
     private final Query query;
     private final SparkSession session;
     private final SparkContext spark;
     private final String jobGroup = JOB_GROUP + UUID.randomUUID();
+    /** A script is a query that may call others, and goes on as itself after each. */
+    private final Map<String, String> outerProperties = new HashMap<>();
+
     private Admission.Ticket ticket;
     private Watch watch;
     private Optional<Hold> hold = Optional.empty();
@@ -65,13 +75,18 @@ public final class Run {
         return query;
     }
 
-    /** Settles the version that whatever the work plans will read, and keeps it from expiry until the query ends. */
-    public <T> T onOneVersion(Callable<T> work) throws Exception {
+    /** Settles the request's version, if that is still to be done, and keeps it from expiry until the query ends. */
+    public void holdVersion() {
         hold = VersionCatalog.of(session).hold(session);
+        hold.ifPresent(held -> query.note("version", held.version().number()));
+    }
+
+    /** Holds the version, and has all that the work plans read it. */
+    public <T> T onOneVersion(Callable<T> work) throws Exception {
+        holdVersion();
         if (hold.isEmpty()) {
             return work.call();
         }
-        query.note("version", hold.get().version().number());
         return VersionCatalog.reading(hold.get(), () -> {
             try {
                 return work.call();
@@ -88,6 +103,7 @@ public final class Run {
         int pool = awaitTurn();
         awaitWorkers();
         desk.audit().started(query);
+        JOB_PROPERTIES.forEach(name -> outerProperties.put(name, spark.getLocalProperty(name)));
         spark.setJobGroup(jobGroup, request.group() + ": " + request.text(), true);
         spark.setLocalProperty(POOL, "share-" + pool);
         spark.setLocalProperty(Desk.CALLER, request.user().name());
@@ -165,9 +181,7 @@ public final class Run {
         try {
             if (watch != null) {
                 watch.close();
-                spark.clearJobGroup();
-                spark.setLocalProperty(POOL, null);
-                spark.setLocalProperty(Desk.CALLER, null);
+                outerProperties.forEach(spark::setLocalProperty);
             }
             query.end(outcome);
         } finally {

@@ -37,7 +37,7 @@ final class ConnectServer {
             new Callers(address, Locations.local(folder), copy, Duration.ofSeconds(PING_SECONDS)).watch(server);
         });
         // The last to be added is the first to be passed, so strangers are never noted.
-        server.intercept(new Door(desk));
+        server.intercept(new Door(desk, spark));
         if (desk.users().isPresent()) {
             server.useTransportSecurity(
                     new File(Setting.TLS_CERTIFICATE.text(conf)), new File(Setting.TLS_KEY.text(conf)));

@@ -6,11 +6,13 @@ import hypercube.gateway.access.RequestGuard;
 import hypercube.gateway.access.User;
 import hypercube.gateway.internals.ConnectSession;
 import hypercube.gateway.query.Desk;
+import hypercube.store.catalog.VersionScope;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import org.apache.spark.SparkContext;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.connect.proto.FetchErrorDetailsRequest;
 import org.apache.spark.connect.proto.ReleaseSessionRequest;
@@ -31,7 +33,7 @@ import org.sparkproject.connect.protobuf.Message;
  * <p>Spark keeps sessions, results and interrupts apart by a user's name that the client is free to choose. The door
  * puts the token's owner in its place, so that one user cannot reach another's, even knowing its id.
  */
-record Door(Desk desk) implements ServerInterceptor {
+record Door(Desk desk, SparkContext spark) implements ServerInterceptor {
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -76,7 +78,9 @@ record Door(Desk desk) implements ServerInterceptor {
             @Override
             public void onHalfClose() {
                 if (!refused) {
-                    PlainQueries.during(super::onHalfClose);
+                    try (var scope = VersionScope.open(spark)) {
+                        PlainQueries.during(super::onHalfClose);
+                    }
                 }
             }
         };

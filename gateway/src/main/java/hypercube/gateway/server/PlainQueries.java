@@ -5,7 +5,6 @@ import hypercube.gateway.internals.ConnectExecution;
 import hypercube.gateway.query.Desk;
 import hypercube.gateway.query.Request;
 import hypercube.gateway.query.Run;
-import hypercube.store.catalog.OneVersionExtension;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -71,25 +70,25 @@ final class PlainQueries extends Rule<LogicalPlan> {
             return plan;
         }
         if (!executing) {
-            return admit(plan, UUID.randomUUID().toString(), "explain", "", INLINE.get()::add);
+            admit(plan, UUID.randomUUID().toString(), "explain", "", INLINE.get()::add);
+            return plan;
         }
         var execution = ConnectExecution.ofThisThread(session.sparkContext());
         Consumer<Run> endWithIt = run -> execution.awaitEnd().ifPresentOrElse(run::fail, run::succeed);
-        return admit(
-                plan, execution.id(), "query", execution.sql(), run -> ENDINGS.execute(() -> endWithIt.accept(run)));
+        admit(plan, execution.id(), "query", execution.sql(), run -> ENDINGS.execute(() -> endWithIt.accept(run)));
+        return plan;
     }
 
     /** @param sql empty for a DataFrame, whose plan is logged instead */
-    private LogicalPlan admit(LogicalPlan plan, String id, String action, String sql, Consumer<Run> endLater) {
+    private void admit(LogicalPlan plan, String id, String action, String sql, Consumer<Run> endLater) {
         Desk desk = Desk.current();
         User user = desk.caller(session);
         String text = sql.isEmpty() ? StringUtils.abbreviate(plan.treeString(), MAX_TEXT) : sql;
         var run = new Run(desk, session, new Request(id, user, user.name(), action, text, false));
         try {
-            LogicalPlan bound = run.onOneVersion(() -> OneVersionExtension.bind(plan));
+            run.holdVersion();
             run.admit();
             endLater.accept(run);
-            return bound;
         } catch (Throwable thrown) {
             throw run.fail(thrown);
         }

@@ -18,6 +18,7 @@ import hypercube.store.Load;
 import hypercube.store.Retention;
 import hypercube.store.Store;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.catalog.VersionScope;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import hypercube.store.version.Version;
@@ -98,6 +99,7 @@ final class StoreProcedures {
             run.admit();
             long version = store(call).load(call.session(), load).number();
             run.query().note("version", version);
+            VersionScope.unsettle(call.session().sparkContext());
             return Answer.row("version BIGINT", version);
         });
     }
@@ -147,12 +149,14 @@ final class StoreProcedures {
                 .orElseThrow(() -> new CodedException(ErrorCode.UNKNOWN_VERSION, "Nothing has been loaded yet."));
         store(call).keep(version, pinName(call), Duration.ofHours(call.number("hours", 24, 1, MAX_PIN_HOURS)));
         call.session().conf().set(VersionCatalog.VERSION, version);
+        VersionScope.unsettle(call.session().sparkContext());
         return Answer.row("version BIGINT", version);
     }
 
     private static Answer unpin(Call call) {
         store(call).release(pinName(call));
         call.session().conf().unset(VersionCatalog.VERSION);
+        VersionScope.unsettle(call.session().sparkContext());
         return Answer.row("unpinned BOOLEAN", true);
     }
 

@@ -4,10 +4,13 @@ import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import hypercube.store.version.Version;
 import java.util.Map;
+import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.execution.command.ResetCommand;
+import org.apache.spark.sql.execution.command.SetCommand;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.runtime.AbstractPartialFunction;
@@ -23,19 +26,31 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
 
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
-        extensions.injectPlanNormalizationRule(session -> new BindToOneVersion());
+        extensions.injectPlanNormalizationRule(session -> new BindToOneVersion(session.sparkContext()));
         return BoxedUnit.UNIT;
     }
 
-    /** For a caller that settles the version itself, by {@link VersionCatalog#reading}. */
-    public static LogicalPlan bind(LogicalPlan query) {
-        return query.transformUpWithSubqueries(new Binding());
-    }
-
     private static final class BindToOneVersion extends Rule<LogicalPlan> {
+        private final SparkContext spark;
+
+        BindToOneVersion(SparkContext spark) {
+            this.spark = spark;
+        }
+
         @Override
-        public LogicalPlan apply(LogicalPlan query) {
-            return bind(query);
+        public LogicalPlan apply(LogicalPlan plan) {
+            if (choosesVersion(plan)) {
+                VersionScope.unsettle(spark);
+            }
+            return plan.transformUpWithSubqueries(new Binding());
+        }
+
+        private static boolean choosesVersion(LogicalPlan plan) {
+            return plan instanceof SetCommand set
+                            && set.kv()
+                                    .exists(pair -> pair._1().equals(VersionCatalog.VERSION)
+                                            && pair._2().isDefined())
+                    || plan instanceof ResetCommand reset && reset.config().forall(VersionCatalog.VERSION::equals);
         }
     }
 

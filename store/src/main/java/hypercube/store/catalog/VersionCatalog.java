@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.analysis.NoSuchFunctionException;
 import org.apache.spark.sql.catalyst.analysis.NoSuchTableException;
@@ -24,15 +25,15 @@ import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /**
- * Shows a session the tables of one version, read-only: the version that the thread is {@linkplain #reading reading},
- * else that of the setting {@value #VERSION}, else the latest. {@link OneVersionExtension} makes the choice stick for a
- * whole query. A subclass may add procedures.
+ * Shows a session the tables of one version, read-only: the version that the thread's {@link VersionScope} has settled
+ * on, else that of the setting {@value #VERSION}, else the latest. {@link OneVersionExtension} makes the choice stick for
+ * a whole plan. A subclass may add procedures.
  */
 public class VersionCatalog implements TableCatalog, FunctionCatalog {
     public static final String NAME = "hypercube";
     public static final String VERSION = "spark.hypercube.version";
-    private static final ThreadLocal<Version> OF_THREAD = new ThreadLocal<>();
 
+    private SparkContext spark;
     private Store store;
     private volatile OptionalLong lastRead = OptionalLong.empty();
 
@@ -47,21 +48,18 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
                 session.withActive(() -> session.sessionState().catalogManager().catalog(NAME));
     }
 
-    /** Runs an action whose queries, as far as this thread plans them, all read the held version. */
+    /** Runs an action whose queries all read the held version. */
     public static <T> T reading(Hold hold, Supplier<T> action) {
-        Version outer = OF_THREAD.get();
-        OF_THREAD.set(hold.version());
-        try {
+        try (var scope = VersionScope.open(
+                SparkSession.active().sparkContext(), hold.version().number())) {
             return action.get();
-        } finally {
-            OF_THREAD.set(outer);
         }
     }
 
     @Override
     public void initialize(String name, CaseInsensitiveStringMap options) {
-        store = Store.at(
-                options.get("root"), SparkSession.active().sparkContext().hadoopConfiguration());
+        spark = SparkSession.active().sparkContext();
+        store = Store.at(options.get("root"), spark.hadoopConfiguration());
     }
 
     public Store store() {
@@ -70,7 +68,9 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
 
     /** Holds the version that a query of this session would read now. Empty before the first load. */
     public Optional<Hold> hold(SparkSession session) {
-        return hold(session.sessionState().conf());
+        return VersionScope.version(spark)
+                .map(store::hold)
+                .or(() -> choose(session.sessionState().conf()));
     }
 
     /** The version that this session's latest query over the store's tables read. */
@@ -80,7 +80,13 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
 
     /** The version to read now. It stays held for as long as a query that starts soon runs. */
     Optional<Version> version() {
-        return Optional.ofNullable(OF_THREAD.get()).or(() -> hold(SQLConf.get()).map(RunningQueries::cover));
+        Optional<Long> settled = VersionScope.version(spark);
+        if (settled.isEmpty()) {
+            return choose(SQLConf.get()).map(RunningQueries::cover);
+        }
+        try (Hold hold = store.hold(settled.get())) {
+            return Optional.of(hold.version());
+        }
     }
 
     Version versionForQuery() {
@@ -92,6 +98,12 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
     Optional<SnapshotTable> table(Version version, String name) {
         return Optional.ofNullable(version.tables().get(name))
                 .map(snapshot -> new SnapshotTable(store, name, snapshot));
+    }
+
+    private Optional<Hold> choose(SQLConf settings) {
+        Optional<Hold> hold = hold(settings);
+        hold.ifPresent(chosen -> VersionScope.settle(spark, chosen.version().number()));
+        return hold;
     }
 
     private Optional<Hold> hold(SQLConf settings) {

@@ -1,0 +1,59 @@
+package hypercube.store.catalog;
+
+import java.util.Optional;
+import org.apache.spark.SparkContext;
+
+/**
+ * Makes all the plans of one request read one version. A pivot, for example, first runs a query for its columns, and a
+ * script makes a plan for each statement. The first to ask for a version settles it for the rest.
+ *
+ * <p>The version is kept in a local property, which Spark hands on to the threads that it starts for the request.
+ */
+public final class VersionScope implements AutoCloseable {
+    private static final String PROPERTY = "hypercube.request.version";
+    private static final String UNSETTLED = "";
+
+    private final SparkContext spark;
+    private final String outer;
+
+    private VersionScope(SparkContext spark, String version) {
+        this.spark = spark;
+        this.outer = spark.getLocalProperty(PROPERTY);
+        spark.setLocalProperty(PROPERTY, version);
+    }
+
+    /** Begins a request on this thread, which must also be the one to close it. */
+    public static VersionScope open(SparkContext spark) {
+        return new VersionScope(spark, UNSETTLED);
+    }
+
+    static VersionScope open(SparkContext spark, long version) {
+        return new VersionScope(spark, Long.toString(version));
+    }
+
+    /** Lets this thread's request choose its version anew, because it has itself made or asked for another. */
+    public static void unsettle(SparkContext spark) {
+        if (spark.getLocalProperty(PROPERTY) != null) {
+            spark.setLocalProperty(PROPERTY, UNSETTLED);
+        }
+    }
+
+    /** Empty outside a request, and in one that has not read anything yet. */
+    static Optional<Long> version(SparkContext spark) {
+        return Optional.ofNullable(spark.getLocalProperty(PROPERTY))
+                .filter(version -> !version.equals(UNSETTLED))
+                .map(Long::valueOf);
+    }
+
+    /** Does nothing unless this thread has a request whose version is still to be chosen. */
+    static void settle(SparkContext spark, long version) {
+        if (UNSETTLED.equals(spark.getLocalProperty(PROPERTY))) {
+            spark.setLocalProperty(PROPERTY, Long.toString(version));
+        }
+    }
+
+    @Override
+    public void close() {
+        spark.setLocalProperty(PROPERTY, outer);
+    }
+}
