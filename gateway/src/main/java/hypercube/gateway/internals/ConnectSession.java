@@ -1,6 +1,7 @@
 package hypercube.gateway.internals;
 
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connect.service.ExecuteKey;
 import org.apache.spark.sql.connect.service.SessionKey;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
 import org.apache.spark.sql.connect.service.SparkConnectSessionManager;
@@ -19,6 +20,14 @@ public record ConnectSession(String user, String id) {
     /** Opens it if need be. Throws if it has been closed, or if its id is malformed. */
     public SparkSession open() {
         return all().getOrCreateIsolatedSession(key(), Option.empty()).session();
+    }
+
+    /** Whether the operation is running here, or its answer waits to be fetched. */
+    public boolean hasOperation(String operationId) {
+        return SparkConnectService$.MODULE$
+                .executionManager()
+                .getExecuteHolder(new ExecuteKey(user, id, operationId))
+                .isDefined();
     }
 
     public void interrupt(String operationId) {

@@ -15,6 +15,7 @@ import java.util.UUID;
 import org.apache.spark.SparkContext;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.connect.proto.FetchErrorDetailsRequest;
+import org.apache.spark.connect.proto.ReattachExecuteRequest;
 import org.apache.spark.connect.proto.ReleaseSessionRequest;
 import org.apache.spark.connect.proto.UserContext;
 import org.sparkproject.connect.grpc.Context;
@@ -49,7 +50,7 @@ record Door(Desk desk, SparkContext spark) implements ServerInterceptor {
             user = desk.users().map(users -> users.authenticate(token.replaceFirst("^Bearer ", "")));
         } catch (CodedException refusal) {
             if (STRANGERS.tryAcquire()) {
-                audit(call, String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR)), refusal);
+                audit(call, addressOf(call), refusal);
             }
             refuse(call, refusal);
             return new ServerCall.Listener<>() {};
@@ -70,7 +71,7 @@ record Door(Desk desk, SparkContext spark) implements ServerInterceptor {
                     }
                 } catch (CodedException refusal) {
                     refused = true;
-                    audit(call, user.orElseThrow().name(), refusal);
+                    audit(call, user.map(User::name).orElse(addressOf(call)), refusal);
                     refuse(call, refusal);
                 }
             }
@@ -96,6 +97,9 @@ record Door(Desk desk, SparkContext spark) implements ServerInterceptor {
         analyst.ifPresent(known -> new RequestGuard(known, desk.places()).check(own));
         String sessionId =
                 (String) request.getField(request.getDescriptorForType().findFieldByName("session_id"));
+        if (request instanceof ReattachExecuteRequest reattach) {
+            refuseIfInDoubt(new ConnectSession(name, sessionId), reattach);
+        }
         if (!(request instanceof ReleaseSessionRequest || request instanceof FetchErrorDetailsRequest)) {
             open(new ConnectSession(name, sessionId), analyst);
         }
@@ -104,6 +108,20 @@ record Door(Desk desk, SparkContext spark) implements ServerInterceptor {
                         .setOperationId(UUID.randomUUID().toString())
                         .build()
                 : own;
+    }
+
+    /**
+     * A client whose connection has broken asks for its operation again. If Spark says that there is none, the client
+     * sends the request a second time, although a gateway that has since died may have carried it out. Spark catches
+     * that only if the request names the server's side of its session, and the first request of a session does not.
+     */
+    private static void refuseIfInDoubt(ConnectSession session, ReattachExecuteRequest reattach) {
+        if (!reattach.hasClientObservedServerSideSessionId() && !session.hasOperation(reattach.getOperationId())) {
+            throw new CodedException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The connection broke, and this gateway does not know whether the request took effect. "
+                            + "Start a new session. Repeat a load only with its key, or if CALL versions() lacks it.");
+        }
     }
 
     /** Not in onCancel, which waits behind the handler, and so for the query to end. */
@@ -148,11 +166,16 @@ record Door(Desk desk, SparkContext spark) implements ServerInterceptor {
         desk.audit().refused(who, call.getMethodDescriptor().getBareMethodName(), why);
     }
 
+    private static String addressOf(ServerCall<?, ?> call) {
+        return String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
+    }
+
     private static void refuse(ServerCall<?, ?> call, CodedException why) {
         // Never UNAVAILABLE, which the stock clients retry for ten minutes.
         Status status = switch (why.code()) {
             case BAD_CREDENTIALS -> Status.UNAUTHENTICATED;
             case FORBIDDEN -> Status.PERMISSION_DENIED;
+            case OUTCOME_UNKNOWN -> Status.ABORTED;
             default -> Status.RESOURCE_EXHAUSTED;
         };
         call.close(status.withDescription(why.getMessage()), new Metadata());
