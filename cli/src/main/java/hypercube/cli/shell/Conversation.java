@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** Carries out what is typed in the shell: SQL, and the shell's own commands, which begin with a dot. */
 public final class Conversation {
@@ -35,12 +37,18 @@ public final class Conversation {
             EXPLAIN before a query shows its grid and estimate; EXPLAIN ANALYZE runs it too.
             """;
     private static final Set<String> QUERIES = Set.of("select", "with", "from", "values", "table", "");
-    private static final Set<String> SESSION_CHANGES = Set.of("set", "reset", "create", "drop", "declare", "use");
+
+    /** Statements that can be repeated at another gateway. Any other may be a load without a key. */
+    private static final Set<String> REPEATABLE =
+            Set.of("set", "reset", "create", "alter", "drop", "declare", "use", "show", "describe", "desc", "explain");
+
+    private static final Pattern PINNING = Pattern.compile("(?i)CALL\\s+(un)?pin\\b");
 
     private final Gateways gateways;
     private final Watcher watcher;
     private final Progress progress;
     private final Output output;
+    private final SessionLog log = new SessionLog();
     private Table.Format format;
     private Optional<Integer> mostRows = Optional.empty();
     private volatile Gateway busyWith;
@@ -102,17 +110,38 @@ public final class Conversation {
         var verb = Statements.verbOf(sql);
         if (QUERIES.contains(verb)) {
             query(sql);
-        } else if (SESSION_CHANGES.contains(verb) || sql.matches("(?is).*\\bCALL\\s+(un)?pin\\b.*")) {
-            print(gateways.withFailover(gateway -> statement(sql, gateway)));
-            gateways.remember(gateway -> statement(sql, gateway));
+        } else if (REPEATABLE.contains(verb) || PINNING.matcher(sql).lookingAt()) {
+            print(inSession(gateway -> statement(sql, gateway)));
         } else {
-            // Not repeated at another gateway: it may be a load without a key.
-            print(statement(sql, gateways.current()));
+            print(atMostOnce(sql));
+        }
+    }
+
+    /** Runs work that is safe to repeat, at a gateway that has the session's state. */
+    private <T> T inSession(Function<Gateway, T> work) {
+        return gateways.withFailover(gateway -> {
+            log.replayAt(gateway);
+            return work.apply(gateway);
+        });
+    }
+
+    private Table atMostOnce(String sql) {
+        var gateway = inSession(ready -> ready);
+        try {
+            return statement(sql, gateway);
+        } catch (CodedException failed) {
+            if (failed.code() != ErrorCode.GATEWAY_UNAVAILABLE) {
+                throw failed;
+            }
+            throw new CodedException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The statement may have taken effect. Repeat a load only with its key. (%s)"
+                            .formatted(failed.reason()));
         }
     }
 
     private void query(String sql) {
-        var preview = gateways.withFailover(gateway -> {
+        var preview = inSession(gateway -> {
             var run = Query.of(sql).announced();
             return watcher.follow(gateway, run.id(), () -> Preview.of(gateway, run, format, mostRows));
         });
@@ -123,7 +152,11 @@ public final class Conversation {
     private Table statement(String sql, Gateway gateway) {
         busyWith = gateway;
         try {
-            return gateway.withResultOf(sql, result -> Table.of(List.of(result.columns()), result.collectAsList()));
+            return log.record(
+                    gateway,
+                    sql,
+                    () -> gateway.withResultOf(
+                            sql, result -> Table.of(List.of(result.columns()), result.collectAsList())));
         } finally {
             busyWith = null;
         }

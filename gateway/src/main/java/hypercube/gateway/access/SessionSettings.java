@@ -47,6 +47,10 @@ public final class SessionSettings {
         return CHANGEABLE.contains(key);
     }
 
+    public static boolean maySet(String key, String value) {
+        return isChangeable(key) || key.equals(ENGINE) && value.equals("true");
+    }
+
     public static void checkRead(User user, String key) {
         if (!isChangeable(key)
                 && !key.equals(ENGINE)
@@ -56,7 +60,7 @@ public final class SessionSettings {
     }
 
     public static void checkSet(User user, String key, String value) {
-        if (!isChangeable(key) && !(key.equals(ENGINE) && value.equals("true"))) {
+        if (!maySet(key, value)) {
             throw user.forbidden("change the setting " + key);
         }
     }

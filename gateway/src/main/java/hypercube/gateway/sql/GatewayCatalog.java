@@ -19,6 +19,7 @@ public final class GatewayCatalog extends VersionCatalog implements ProcedureCat
                     QueryProcedures.ALL,
                     StatusProcedures.ALL,
                     StoreProcedures.ALL,
+                    SessionProcedures.ALL,
                     FileProcedures.ALL,
                     UserProcedures.ALL)
             .flatMap(List::stream)

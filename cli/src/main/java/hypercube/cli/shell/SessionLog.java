@@ -1,0 +1,107 @@
+package hypercube.cli.shell;
+
+import hypercube.cli.client.Gateway;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.spark.sql.Row;
+
+/**
+ * What the shell's statements have done to its session, as statements that do the same at another gateway.
+ *
+ * <p>It logs the state that a statement left, and not its text: a pin as the version's number, and a variable as its
+ * value. Only a view or a function is made again from its text, and is then checked against the original.
+ */
+final class SessionLog {
+    /** A row of {@code CALL session_state()}. A view or a function has no {@code restore}. */
+    private record Item(String digest, List<String> restore, String remove) {}
+
+    private final List<String> statements = new ArrayList<>();
+    private final Set<String> changedItems = new HashSet<>();
+    /** As the last statement left it; null until a gateway has been reached. */
+    private Map<String, Item> state;
+
+    /** The gateway in use, and how far it has got with the log. */
+    private Gateway follower;
+
+    private int applied;
+    private boolean checked = true;
+
+    /** Gives the gateway's session the logged state, if it does not have it yet. Throws if that cannot be done. */
+    void replayAt(Gateway gateway) {
+        if (gateway != follower) {
+            follower = gateway;
+            applied = 0;
+            checked = statements.isEmpty();
+        }
+        for (; applied < statements.size(); applied++) {
+            try {
+                gateway.execute(statements.get(applied), Map.of());
+            } catch (CodedException failed) {
+                throw failed.code().exitCode() == ErrorCode.BAD_SQL.exitCode() ? unrestorable(failed.reason()) : failed;
+            }
+        }
+        if (state == null) {
+            state = stateAt(gateway);
+        }
+        if (!checked) {
+            var replayed = stateAt(gateway);
+            for (String name : changedItems) {
+                if (!Objects.equals(state.get(name), replayed.get(name))) {
+                    throw unrestorable("The " + name + " would no longer be the same.");
+                }
+            }
+            checked = true;
+        }
+    }
+
+    /** Runs a statement at a gateway that has the logged state, and logs what it changes. */
+    <T> T record(Gateway gateway, String sql, Supplier<T> statement) {
+        T result = statement.get();
+        var after = stateAt(gateway);
+        state.forEach((name, item) -> {
+            if (!after.containsKey(name)) {
+                changedItems.add(name);
+                statements.add(item.remove);
+            }
+        });
+        after.forEach((name, item) -> {
+            if (!item.equals(state.get(name))) {
+                changedItems.add(name);
+                statements.addAll(item.restore == null ? List.of(sql) : item.restore);
+            }
+        });
+        state = after;
+        applied = statements.size();
+        return result;
+    }
+
+    private static Map<String, Item> stateAt(Gateway gateway) {
+        var items = new LinkedHashMap<String, Item>();
+        // The catalog is named, since the session may have made another the current one.
+        for (Row row : gateway.call("hypercube.session_state", Map.of())) {
+            int restore = row.fieldIndex("restore");
+            items.put(
+                    row.getAs("item"),
+                    new Item(
+                            row.getAs("digest"),
+                            row.isNullAt(restore) ? null : List.copyOf(row.getList(restore)),
+                            row.getAs("remove")));
+        }
+        return items;
+    }
+
+    private static CodedException unrestorable(String why) {
+        return new CodedException(
+                ErrorCode.FAILED,
+                "The session was lost with its gateway, and cannot be made again. %s Start the shell anew."
+                        .formatted(why));
+    }
+}

@@ -1,0 +1,209 @@
+package hypercube.cli.shell;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.cli.client.GatewayUrl;
+import hypercube.cli.client.Gateways;
+import hypercube.cli.client.Watcher;
+import hypercube.cli.terminal.Progress;
+import hypercube.cli.terminal.Table;
+import hypercube.gateway.Failure;
+import hypercube.gateway.server.Gateway;
+import hypercube.store.error.ErrorCode;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Shells set their sessions up, the tables change, and their gateway is killed. Each test then asks one of them. */
+@Tag("slow")
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+class FailoverTest {
+    private static final String VALUES = "SELECT rows, drawn, moment, nested, text";
+    private static final List<Gateways> OPENED = new ArrayList<>();
+
+    private static Path folder;
+    private static int port;
+    private static int httpPort;
+    private static Process gateway;
+
+    private static Client pinned;
+    private static Client pinnedIndirectly;
+    private static Client unpinned;
+    private static Client withVariables;
+    private static Client withViews;
+    private static Client withViewOfChangedTable;
+    private static String valuesBefore;
+    private static CompletableFuture<String> interrupted;
+
+    /** A shell, and what it printed last. */
+    private static final class Client {
+        private final Conversation conversation;
+        private String printed;
+
+        Client(String statements) {
+            var progress = new Progress(System.err, Progress.Screen.PLAIN);
+            var gateways = Gateways.remote(GatewayUrl.parseAll("sc://127.0.0.1:" + port), progress);
+            OPENED.add(gateways);
+            conversation = new Conversation(
+                    gateways, new Watcher(progress), progress, Table.Format.CSV, (table, text) -> printed = text);
+            ask(statements);
+        }
+
+        /** The rows of the last statement, without their header. */
+        synchronized String ask(String statements) {
+            printed = "";
+            conversation.hear(statements);
+            return printed.substring(printed.indexOf('\n') + 1).strip();
+        }
+    }
+
+    @BeforeAll
+    @Timeout(value = 10, unit = TimeUnit.MINUTES)
+    static void killTheGateway(@TempDir Path temporary) throws Exception {
+        folder = temporary;
+        try (var one = new ServerSocket(0);
+                var other = new ServerSocket(0)) {
+            port = one.getLocalPort();
+            httpPort = other.getLocalPort();
+        }
+        start();
+        var operator = new Client(load("t", "x\n1\n", true) + load("u", "x\n1\n", true));
+        pinned = new Client("CALL pin()");
+        pinnedIndirectly = new Client("EXECUTE IMMEDIATE 'CALL hypercube.' || 'pin()'");
+        unpinned = new Client("CALL pin(); CALL `unpin`()");
+        withVariables = new Client("""
+                SET TIME ZONE 'Europe/Berlin';
+                DECLARE rows BIGINT DEFAULT 7; DECLARE drawn = rand(); DECLARE gone = 1; DECLARE text STRING;
+                DECLARE moment = TIMESTAMP '2026-10-25 00:30:00Z' + INTERVAL 1 HOUR;
+                DECLARE nested STRUCT<a: ARRAY<DOUBLE>, m: MAP<STRING, DECIMAL(9, 2)>, d: DATE, none: ARRAY<INT>>;
+                SET VAR rows = (SELECT count(*) FROM t);
+                SET VAR nested = (SELECT struct(array(rand(), NULL), map('k', count(*)), current_date(), array()) FROM t);
+                EXECUTE IMMEDIATE 'SELECT uuid() || chr(39) || chr(92) || chr(36) || "{env:HOME}"' INTO text;
+                DROP TEMPORARY VARIABLE gone""");
+        valuesBefore = withVariables.ask(VALUES + ", unix_micros(moment)");
+        withViews = new Client("""
+                CREATE TEMP FUNCTION scaled(n BIGINT) RETURNS BIGINT RETURN n;
+                CREATE OR REPLACE TEMP FUNCTION scaled(n BIGINT) RETURNS BIGINT RETURN 10 * n;
+                CREATE TEMP VIEW altered AS SELECT 0 AS n; ALTER VIEW altered AS SELECT count(*) AS n FROM t;
+                CACHE LAZY TABLE cached AS SELECT count(*) AS n FROM t;
+                CREATE TEMP VIEW dropped AS SELECT 1; DROP VIEW dropped""");
+        withViewOfChangedTable = new Client("CREATE TEMP VIEW everything AS SELECT * FROM u");
+        operator.ask(load("t", "x\n2\n", true) + load("u", "x,y\n1,2\n", false));
+
+        var busy = new Client("");
+        interrupted = CompletableFuture.supplyAsync(
+                () -> busy.ask("CALL run('SELECT sum(hash(id)) FROM range(0, 1e15, 1, 1)', id => 'endless')"));
+        while (!operator.ask("CALL status('endless', 100)").startsWith("running")) {
+            assertTrue(!interrupted.isDone(), interrupted::join);
+        }
+        gateway.destroyForcibly().waitFor();
+        start();
+    }
+
+    @AfterAll
+    static void stop() throws InterruptedException {
+        OPENED.forEach(Gateways::close);
+        gateway.destroyForcibly().waitFor();
+    }
+
+    @Test
+    void aPinKeepsItsVersion() {
+        assertEquals("1", pinned.ask("SELECT count(*) FROM t"));
+        assertEquals("2", pinned.ask("CALL unpin(); SELECT count(*) FROM t"));
+    }
+
+    @Test
+    void itDoesNotMatterHowAStatementIsSpelt() {
+        assertEquals("1", pinnedIndirectly.ask("SELECT count(*) FROM t"));
+        assertEquals("2", unpinned.ask("SELECT count(*) FROM t"));
+    }
+
+    @Test
+    void variablesKeepTheirValuesAndDefaults() {
+        assertEquals(valuesBefore, withVariables.ask(VALUES + ", unix_micros(moment)"));
+        assertEquals("7", withVariables.ask("SET VAR rows = DEFAULT; SELECT rows"));
+        assertEquals(ErrorCode.BAD_SQL, failureOf(withVariables, "SELECT gone").code());
+    }
+
+    @Test
+    void viewsAndFunctionsKeepTheirLastDefinitions() {
+        assertEquals("20,2", withViews.ask("SELECT scaled(altered.n), cached.n FROM altered, cached"));
+        assertEquals(ErrorCode.BAD_SQL, failureOf(withViews, "TABLE dropped").code());
+    }
+
+    @Test
+    void aSessionThatWouldComeOutDifferentlyIsNotUsed() {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            String message =
+                    failureOf(withViewOfChangedTable, "TABLE everything").message();
+            assertTrue(message.contains("view everything would no longer be the same"), message);
+        }
+    }
+
+    @Test
+    void aCallThatLosesItsGatewayMayHaveTakenEffect() {
+        assertEquals(
+                ErrorCode.OUTCOME_UNKNOWN,
+                Failure.of(assertThrows(RuntimeException.class, interrupted::join))
+                        .code());
+    }
+
+    private static Failure failureOf(Client client, String sql) {
+        return Failure.of(assertThrows(RuntimeException.class, () -> client.ask(sql)));
+    }
+
+    private static String load(String table, String csv, boolean append) throws IOException {
+        Path file = Files.writeString(Files.createTempFile(folder, table, ".csv"), csv);
+        return "CALL load(map('%s', array('%s')), append => %s);".formatted(table, file, append);
+    }
+
+    private static void start() throws Exception {
+        Path settings = Files.writeString(folder.resolve("gateway.properties"), """
+                spark.master=local[4]
+                spark.driver.host=127.0.0.1
+                spark.ui.enabled=false
+                spark.hypercube.store=%s/store
+                spark.hypercube.gateway.port=%d
+                spark.hypercube.gateway.httpPort=%d
+                """.formatted(folder, port, httpPort));
+        Path log = folder.resolve("gateway.log");
+        var command = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                        "@../jvm.options",
+                        "-Xmx2g",
+                        Gateway.class.getName(),
+                        settings.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile());
+        command.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        command.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
+        gateway = command.start();
+        while (!isReady()) {
+            assertTrue(gateway.isAlive(), Files.readString(log));
+            Thread.sleep(100);
+        }
+    }
+
+    private static boolean isReady() {
+        try (var page =
+                URI.create("http://127.0.0.1:" + httpPort + "/ready").toURL().openStream()) {
+            return true;
+        } catch (IOException notYet) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package hypercube.gateway.sql;
+
+import static hypercube.gateway.access.Role.ANALYST;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.apache.spark.sql.catalyst.util.QuotingUtils.quoteIdentifier;
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import com.google.common.hash.Hashing;
+import hypercube.gateway.access.SessionSettings;
+import hypercube.gateway.internals.Engine;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.apache.spark.sql.catalyst.catalog.SessionCatalog;
+import org.apache.spark.sql.catalyst.catalog.VariableDefinition;
+import org.apache.spark.sql.catalyst.expressions.ExpressionInfo;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.SpecializedGetters;
+import org.apache.spark.sql.catalyst.util.ArrayData;
+import org.apache.spark.sql.catalyst.util.MapData;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.types.TimestampType;
+import org.apache.spark.unsafe.types.UTF8String;
+
+/**
+ * Tells a client what its session holds, so that it can make the same at another gateway. Repeating the statements
+ * would not do: {@code CALL pin()} or a variable that is set from a query would come out differently.
+ */
+final class SessionProcedures {
+    static final List<Procedure> ALL = List.of(new Procedure(
+            "session_state",
+            "Lists the session's settings, variables, views and functions, for a client that may have to make them again.",
+            ANALYST,
+            List.of(),
+            SessionProcedures::state));
+
+    private SessionProcedures() {}
+
+    private static Answer state(Call call) {
+        SparkSession session = call.session();
+        SessionCatalog catalog = session.sessionState().catalog();
+        return Answer.rows(
+                "item STRING, digest STRING, restore ARRAY<STRING>, remove STRING",
+                Stream.of(
+                                settings(call),
+                                Stream.of(namespace(session)),
+                                variables(session),
+                                views(catalog),
+                                functions(catalog))
+                        .flatMap(items -> items)
+                        .toList());
+    }
+
+    /** Only those that differ from the gateway's own, and that the caller may set. */
+    private static Stream<Row> settings(Call call) {
+        return new TreeMap<>(asJava(call.session().conf().getAll()))
+                .entrySet().stream()
+                        .filter(setting ->
+                                !setting.getValue().equals(call.desk().conf().get(setting.getKey(), null)))
+                        .filter(setting -> call.user().mayDoAnything()
+                                || SessionSettings.maySet(setting.getKey(), setting.getValue()))
+                        .map(setting -> value(
+                                "setting " + setting.getKey(),
+                                List.of("SET %s=%s"
+                                        .formatted(
+                                                quoteIdentifier(setting.getKey()),
+                                                quoteIdentifier(setting.getValue()))),
+                                "RESET " + quoteIdentifier(setting.getKey())));
+    }
+
+    private static Row namespace(SparkSession session) {
+        var catalogs = session.sessionState().catalogManager();
+        String name = Stream.concat(Stream.of(catalogs.currentCatalog().name()), Stream.of(catalogs.currentNamespace()))
+                .map(part -> quoteIdentifier(part))
+                .collect(joining("."));
+        return value("namespace", List.of("USE " + name), null);
+    }
+
+    private static Stream<Row> variables(SparkSession session) {
+        return Engine.variables(session).stream().map(SessionProcedures::variable);
+    }
+
+    private static Row variable(VariableDefinition variable) {
+        String name = quoteIdentifier(variable.identifier().name());
+        DataType type = variable.currentValue().dataType();
+        return value(
+                "variable " + variable.identifier().name(),
+                List.of(
+                        "DECLARE OR REPLACE VARIABLE %s %s DEFAULT %s"
+                                .formatted(name, type.sql(), variable.defaultValueSQL()),
+                        "SET VARIABLE %s = %s"
+                                .formatted(
+                                        name, constant(variable.currentValue().value(), type))),
+                "DROP TEMPORARY VARIABLE " + name);
+    }
+
+    private static Stream<Row> views(SessionCatalog catalog) {
+        return asJava(catalog.getTempViewNames()).stream().map(name -> {
+            CatalogTable view = catalog.getRawTempView(name).get().tableMeta();
+            String text = view.schema().toDDL() + view.viewText() + new TreeMap<>(asJava(view.properties()));
+            return definition("view " + name, text, "DROP VIEW " + quoteIdentifier(name));
+        });
+    }
+
+    private static Stream<Row> functions(SessionCatalog catalog) {
+        return asJava(catalog.listTemporaryFunctions()).stream().map(name -> {
+            ExpressionInfo function = catalog.lookupFunctionInfo(name);
+            String text = function.getClassName()
+                    + String.valueOf(function.getUsage()).replaceFirst("createTime\":\"\\d+", "");
+            return definition(
+                    "function " + name.funcName(), text, "DROP TEMPORARY FUNCTION " + quoteIdentifier(name.funcName()));
+        });
+    }
+
+    /** An item that these statements give exactly, whenever they are run. */
+    private static Row value(String item, List<String> restore, String remove) {
+        return RowFactory.create(item, digest(restore.toString()), restore, remove);
+    }
+
+    /** An item that only its own statement can make again. The digest shows whether it has come out the same. */
+    private static Row definition(String item, String text, String remove) {
+        return RowFactory.create(item, digest(text), null, remove);
+    }
+
+    private static String digest(String text) {
+        return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 16);
+    }
+
+    /** SQL for a value. Spark's own would depend on the session's time zone, escapes and substitution of variables. */
+    private static String constant(Object value, DataType type) {
+        String sql;
+        if (value == null) {
+            sql = "NULL";
+        } else if (value instanceof UTF8String text) {
+            sql = "X'" + HexFormat.of().formatHex(text.getBytes()) + "'";
+        } else if (type instanceof TimestampType) {
+            sql = "timestamp_micros(" + value + ")";
+        } else if (type instanceof ArrayType array) {
+            var elements = (ArrayData) value;
+            sql = call("array", elements.numElements(), i -> element(elements, i, array.elementType()));
+        } else if (type instanceof MapType map) {
+            var entries = (MapData) value;
+            sql = call(
+                    "map",
+                    entries.numElements(),
+                    i -> element(entries.keyArray(), i, map.keyType()) + ", "
+                            + element(entries.valueArray(), i, map.valueType()));
+        } else if (type instanceof StructType struct) {
+            sql = call(
+                    "struct",
+                    struct.size(),
+                    i -> element((InternalRow) value, i, struct.apply(i).dataType()));
+        } else {
+            sql = new Literal(value, type).sql();
+        }
+        return "CAST(%s AS %s)".formatted(sql, type.sql());
+    }
+
+    private static String element(SpecializedGetters container, int index, DataType type) {
+        return constant(container.isNullAt(index) ? null : container.get(index, type), type);
+    }
+
+    private static String call(String function, int arguments, IntFunction<String> argument) {
+        return IntStream.range(0, arguments).mapToObj(argument).collect(joining(", ", function + "(", ")"));
+    }
+}
