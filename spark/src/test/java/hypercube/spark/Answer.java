@@ -27,8 +27,11 @@ import scala.jdk.javaapi.CollectionConverters;
 /** A result as lines of text, spelled the same whether Spark or DuckDB gave it. */
 public record Answer(List<String> rows) {
     public static Answer of(Dataset<Row> query) {
-        return new Answer(
-                query.collectAsList().stream().map(row -> line(values(row))).toList());
+        return of(query.collectAsList());
+    }
+
+    public static Answer of(List<Row> rows) {
+        return new Answer(rows.stream().map(row -> line(values(row))).toList());
     }
 
     static Answer of(ResultSet results) throws SQLException {

@@ -48,6 +48,11 @@ public final class DuckDb implements AutoCloseable {
         }
     }
 
+    /** The names of the types of a query's columns. The query is not run. */
+    public List<String> types(String sql) throws SQLException {
+        return answer("SELECT column_type FROM (DESCRIBE " + sql + ")").rows();
+    }
+
     @Override
     public void close() throws SQLException {
         connection.close();

@@ -1,7 +1,14 @@
 package hypercube.spark;
 
+import static java.util.stream.Collectors.joining;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 
 /** The Spark that the tests of a JVM share, with the extension installed. */
@@ -23,6 +30,20 @@ public final class LocalSpark {
         var session = session();
         settings.forEach((name, value) -> session.conf().set(name, value.toString()));
         return session;
+    }
+
+    /** A Spark of the caller's own whose executors are processes. SPARK_HOME must name a folder that it may write to. */
+    public static SparkSession cluster(int executors, int cores, int heapMib, Map<String, Object> settings)
+            throws IOException {
+        Files.createDirectories(Path.of(System.getenv("SPARK_HOME"), "jars"));
+        var classPath = Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString());
+        var all = new HashMap<>(settings);
+        all.put("spark.executor.memory", heapMib + "m");
+        all.put("spark.executor.extraClassPath", classPath.collect(joining(File.pathSeparator)));
+        all.put("spark.scheduler.minRegisteredResourcesRatio", 1);
+        all.put("spark.cores.max", executors * cores);
+        return start("local-cluster[%d,%d,%d]".formatted(executors, cores, heapMib), all);
     }
 
     /** A Spark of the caller's own, to be closed after use. The shared one stops, since a JVM has room for only one. */

@@ -28,20 +28,28 @@ public record Outcome(Answer answer, Report report) {
      * their arithmetic or their many tuples, so that no bug of the engine's is hidden.
      */
     public static Outcome inANight(SparkSession session, String sql) {
+        return inANight(() -> of(session, sql));
+    }
+
+    public static Outcome inANight(Supplier<Outcome> query) {
         try {
-            return of(session, sql);
+            return query.get();
         } catch (Exception failed) {
             var excused = "(?s).*led for others has failed. Run it again. [\\w.$]*(ArithmeticException|NotWorthIt):.*";
             if (!ExceptionUtils.getStackTrace(failed).matches(excused)) throw failed;
-            return of(session, sql);
+            return query.get();
         }
     }
 
     /** What Spark's own joins answer. */
     public static Answer pairwise(SparkSession session, String sql) {
+        return withoutEngine(session, () -> Answer.of(session.sql(sql)));
+    }
+
+    public static <T> T withoutEngine(SparkSession session, Supplier<T> work) {
         session.conf().set("spark.hypercube.enabled", false);
         try {
-            return Answer.of(session.sql(sql));
+            return work.get();
         } finally {
             session.conf().unset("spark.hypercube.enabled");
         }

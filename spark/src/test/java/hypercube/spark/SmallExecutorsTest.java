@@ -9,7 +9,6 @@ import com.google.common.collect.Streams;
 import hypercube.core.report.SlackExhaustedException;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -44,20 +43,7 @@ class SmallExecutorsTest {
 
     @BeforeAll
     static void startExecutors() throws IOException {
-        Files.createDirectories(Path.of(System.getenv("SPARK_HOME"), "jars"));
-        cluster = LocalSpark.start(
-                "local-cluster[2,%d,%d]".formatted(CORES, HEAP_MIB),
-                Map.of(
-                        "spark.executor.memory",
-                        HEAP_MIB + "m",
-                        "spark.executor.extraClassPath",
-                        System.getProperty("java.class.path"),
-                        "spark.scheduler.minRegisteredResourcesRatio",
-                        1,
-                        "spark.cores.max",
-                        2 * CORES,
-                        "spark.sql.parquet.compression.codec",
-                        "zstd"));
+        cluster = LocalSpark.cluster(2, CORES, HEAP_MIB, Map.of("spark.sql.parquet.compression.codec", "zstd"));
     }
 
     @AfterAll

@@ -4,21 +4,16 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** All that decides an answer: the tables, the settings and the query. */
-record Case(Database database, Map<String, String> settings, Query query) {
+record Case(Database database, Map<String, String> settings, Statement query) {
     static final String ZONE = "spark.sql.session.timeZone";
     static final String SHARE = "spark.hypercube.share";
-
-    private static final String ANSI = "spark.sql.ansi.enabled";
+    static final String ANSI = "spark.sql.ansi.enabled";
 
     /** Buffers grow with the tables, or large ones would be joined a row at a time. */
     private static final long SCALE = Math.min(4096, Math.max(1, Database.LARGEST_TABLE / 400));
 
-    static Case draw(Dice dice, Database database) {
-        return new Case(database, drawSettings(dice), Query.draw(dice, database));
-    }
-
     /** Low thresholds make a few hundred rows split, spill and fill buffers as billions would. */
-    private static Map<String, String> drawSettings(Dice dice) {
+    static Map<String, String> drawSettings(Dice dice) {
         var settings = new TreeMap<String, String>();
         int workers = dice.chance(0.75) ? dice.between(2, 40) : dice.magnitude(1, 2000);
         if (dice.chance(0.9)) settings.put("spark.hypercube.workers", "" + workers);
@@ -35,6 +30,7 @@ record Case(Database database, Map<String, String> settings, Query query) {
         if (dice.chance(0.15)) settings.put(ZONE, dice.pick("Europe/London", "Pacific/Kiritimati"));
         if (dice.chance(0.15)) settings.put(ANSI, "false");
         if (dice.chance(0.5)) settings.put("spark.sql.adaptive.enabled", "false");
+        if (dice.chance(0.3)) settings.put("spark.sql.shuffle.partitions", "" + dice.pick(1, 3, 5));
         if (dice.chance(0.3)) settings.put("spark.sql.autoBroadcastJoinThreshold", "-1");
         // Compiling takes longer than running does on so few rows.
         if (dice.chance(0.85)) {
@@ -44,11 +40,7 @@ record Case(Database database, Map<String, String> settings, Query query) {
         return settings;
     }
 
-    boolean wrapsOnOverflow() {
-        return settings.containsKey(ANSI);
-    }
-
-    Case withQuery(Query query) {
+    Case withQuery(Statement query) {
         return new Case(database, settings, query);
     }
 
@@ -61,6 +53,7 @@ record Case(Database database, Map<String, String> settings, Query query) {
             script.append("CREATE OR REPLACE TEMP VIEW %s AS %s;\n".formatted(table.name(), table.sql()));
         }
         settings.forEach((name, value) -> script.append("SET %s = %s;\n".formatted(name, value)));
+        if (query instanceof NestedQuery nested) script.append("-- run by %s\n".formatted(nested.action()));
         return script.append(query.sql()).append(";\n").toString();
     }
 }

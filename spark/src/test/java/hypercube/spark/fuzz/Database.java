@@ -32,13 +32,37 @@ record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tab
     static Database draw(Dice dice) {
         var minorKeys = dice.chance(0.3) ? Keys.BOOLEANS : Keys.draw(dice);
         var kinds = new Database(Keys.draw(dice), minorKeys, Measure.draw(dice), Measure.draw(dice), List.of(), 0);
-        int rows = dice.magnitude(LARGEST_TABLE / 60, LARGEST_TABLE);
+        return kinds.drawTables(dice, dice.magnitude(LARGEST_TABLE / 60, LARGEST_TABLE));
+    }
+
+    /** Tables on which DuckDB means what Spark means. No two rows have one id, and column c names the row's tag. */
+    static Database drawPlain(Dice dice) {
+        var measure = Measure.drawPlain(dice);
+        var drawn = new Database(Keys.drawPlain(dice), Keys.DIGIT_NAMES, measure, measure, List.of(), 0)
+                .drawTables(dice, dice.magnitude(LARGEST_TABLE / 30, LARGEST_TABLE / 4));
+        return drawn.withTables(
+                drawn.tables.stream().map(Database::withIdsAndNames).toList());
+    }
+
+    private static Table withIdsAndNames(Table table) {
+        var rows = new ArrayList<List<String>>();
+        for (var drawn : table.rows()) {
+            var row = new ArrayList<>(drawn);
+            var tag = row.get(Table.COLUMNS.indexOf("tag"));
+            row.set(Table.COLUMNS.indexOf("id"), String.valueOf(rows.size()));
+            row.set(Table.COLUMNS.indexOf("c"), tag == null ? null : Keys.DIGIT_NAMES.value(Integer.parseInt(tag)));
+            rows.add(row);
+        }
+        return table.withRows(rows);
+    }
+
+    private Database drawTables(Dice dice, int rows) {
         var skew = dice.pick(Skew.values());
         int values = Math.max(2, skew == Skew.PERMUTATION ? rows / 4 : rows / dice.between(1, 6));
-        return kinds.withTables(IntStream.range(0, dice.between(1, 3))
+        return withTables(IntStream.range(0, dice.between(1, 3))
                 .mapToObj(i -> {
                     int size = i == 0 ? rows : dice.magnitude(1 + rows / 8, rows);
-                    return kinds.drawTable(dice, "r" + i, skew == Skew.PERMUTATION ? values : size, values, skew);
+                    return drawTable(dice, "r" + i, skew == Skew.PERMUTATION ? values : size, values, skew);
                 })
                 .toList());
     }
@@ -113,7 +137,7 @@ record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tab
             row.subList(1, row.size()).replaceAll(text -> dice.chance(nulls) ? null : text);
             rows.add(row);
         }
-        return new Table(name, types, rows, Storage.draw(dice), dice.pick(1, 1, 2, 3));
+        return new Table(name, types, rows, Storage.draw(dice), dice.pick(1, 2, 3, 4));
     }
 
     private static int[] drawEdge(Dice dice, int id, int values, Skew skew) {

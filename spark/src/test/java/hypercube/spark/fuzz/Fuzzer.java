@@ -1,125 +1,160 @@
 package hypercube.spark.fuzz;
 
+import static hypercube.spark.fuzz.Cases.SEEDS_PER_DATABASE;
+
 import hypercube.spark.LocalSpark;
 import hypercube.spark.fuzz.Verdict.Agreed;
 import hypercube.spark.fuzz.Verdict.Failed;
+import hypercube.spark.fuzz.Verdict.Shared;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.sql.SQLException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
 
 /** Runs the cases of a range of seeds against the oracles, and prints a small reproduction of each kind of failure. */
-final class Fuzzer {
-    static final String AGREED = "agreed";
-    static final String FAILED = "failed";
-
-    /** Loading tables costs as much as several queries, so neighbouring seeds share a database. */
-    private static final int SEEDS_PER_DATABASE = 20;
-
+public final class Fuzzer {
     private static final int REPRODUCTIONS_PER_KIND = Integer.getInteger("fuzz.reproductions", 1);
     private static final int SEEDS_PER_PROGRESS_LINE = 250;
+    private static final int EXECUTOR_HEAP_MIB = 1536;
+    private static final int MINUTES_TO_HANG = 5;
 
-    private final Map<String, Integer> tally = new ConcurrentSkipListMap<>();
+    /** Tasks over a few hundred rows do not repay the optimising compiler or a parallel collector. */
+    private static final String EXECUTOR_OPTIONS =
+            "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseSerialGC";
+
+    private final FuzzTally tally = new FuzzTally();
+    private final ScheduledThreadPoolExecutor alarms = new ScheduledThreadPoolExecutor(1);
+    private final SparkSession spark;
     private final AtomicLong nextDatabase;
     private final long first;
     private final long end;
 
-    private Fuzzer(long first, long count) {
+    private Fuzzer(SparkSession spark, long first, long count) {
+        this.spark = spark;
         this.first = first;
         this.end = first + count;
         this.nextDatabase = new AtomicLong(first / SEEDS_PER_DATABASE);
+        alarms.setRemoveOnCancelPolicy(true);
     }
 
-    /** Returns how many cases agreed, failed and had each trait. */
-    static Map<String, Integer> run(long first, long count) throws InterruptedException, ExecutionException {
-        var fuzzer = new Fuzzer(first, count);
-        var threads = Executors.newFixedThreadPool(LocalSpark.CORES);
+    /** Exits with 0 only if the run {@linkplain FuzzTally#objections passes}. */
+    public static void main(String[] arguments) throws Exception {
+        if (arguments.length != 3 && arguments.length != 5) {
+            System.err.println("Usage: Fuzzer FIRST-SEED COUNT THREADS [EXECUTORS CORES-OF-EACH]");
+            System.exit(2);
+        }
+        int[] numbers = Stream.of(arguments).mapToInt(Integer::parseInt).toArray();
+        List<String> objections;
+        try (var spark = numbers.length == 3 ? LocalSpark.session() : cluster(numbers[3], numbers[4])) {
+            objections = run(spark, numbers[0], numbers[1], numbers[2]).objections();
+        }
+        System.out.println(objections.isEmpty() ? "PASSED" : "FAILED: " + objections);
+        System.exit(objections.isEmpty() ? 0 : 1);
+    }
+
+    static SparkSession cluster(int executors, int cores) throws IOException {
+        return LocalSpark.cluster(
+                executors, cores, EXECUTOR_HEAP_MIB, Map.of("spark.executor.extraJavaOptions", EXECUTOR_OPTIONS));
+    }
+
+    /** @param threads how many cases run side by side */
+    static FuzzTally run(SparkSession spark, long first, long count, int threads)
+            throws InterruptedException, ExecutionException {
+        var fuzzer = new Fuzzer(spark, first, count);
+        var pool = Executors.newFixedThreadPool(threads);
         try {
-            List<Callable<Void>> workers = Collections.nCopies(LocalSpark.CORES, fuzzer::work);
-            for (var worker : threads.invokeAll(workers)) worker.get();
+            List<Callable<Void>> workers = Collections.nCopies(threads, fuzzer::work);
+            for (var worker : pool.invokeAll(workers)) worker.get();
+            System.out.printf("Seeds %d to %d: %s%n", first, first + count - 1, fuzzer.tally);
             return fuzzer.tally;
         } finally {
-            threads.shutdownNow();
+            pool.shutdownNow();
+            fuzzer.alarms.shutdownNow();
         }
     }
 
     private Void work() throws SQLException, IOException {
-        try (var court = new Court()) {
-            for (long start; (start = nextDatabase.getAndIncrement() * SEEDS_PER_DATABASE) < end; ) {
-                var database = Database.draw(new Dice(~start));
+        try (var engines = new Engines(spark)) {
+            for (long number; (number = nextDatabase.getAndIncrement()) * SEEDS_PER_DATABASE < end; ) {
+                var cases = new Cases(engines, number);
+                long start = number * SEEDS_PER_DATABASE;
                 for (long seed = Math.max(first, start); seed < Math.min(end, start + SEEDS_PER_DATABASE); seed++) {
-                    record(court, seed, drawWorthwhile(court, new Dice(seed), database));
+                    record(new Court(engines), seed, cases.draw(seed));
                 }
             }
         }
         return null;
     }
 
-    /** Most random joins are empty or huge, and neither kind tells much. */
-    private static Case drawWorthwhile(Court court, Dice dice, Database database) throws SQLException, IOException {
-        while (true) {
-            var trial = Case.draw(dice, database);
-            var join = trial.query().join();
-            var size = court.size(database, join);
-            if (size.isEmpty() && trial.wrapsOnOverflow()) {
-                size = court.size(database, join.withConditions(join.keys(), List.of()));
+    private void record(Court court, long seed, Case trial) throws SQLException {
+        var verdict = hearOrInterrupt(court, seed, trial);
+        if (verdict instanceof Agreed agreed) {
+            tally.count("agreed");
+            agreed.traits().forEach(tally::count);
+        } else if (verdict instanceof Shared shared) {
+            tally.count("Spark fails too: " + shared.error());
+        } else if (verdict instanceof Failed failed) {
+            tally.count(FuzzTally.FAILED);
+            System.out.printf(
+                    "Seed %d failed: %s%n%s%n%s%n",
+                    seed, failed.kind(), failed.detail(), trial.query().sql());
+            if (tally.count(FuzzTally.FAILED + ": " + failed.kind()) <= REPRODUCTIONS_PER_KIND) {
+                reproduce(court, seed, trial, failed);
             }
-            int rows = size.orElse(Integer.MAX_VALUE);
-            if (rows == 0 ? dice.chance(0.15) : rows <= Court.MOST_ROWS) return trial;
         }
+        if (tally.count(FuzzTally.QUERIES) % SEEDS_PER_PROGRESS_LINE == 0) System.out.println(tally);
     }
 
-    private void record(Court court, long seed, Case trial) throws SQLException, IOException {
-        var verdict = court.hear(trial);
-        if (verdict instanceof Agreed agreed) {
-            count(AGREED);
-            agreed.traits().forEach(this::count);
-        } else if (verdict instanceof Failed failed) {
-            count(FAILED);
-            System.out.printf("Seed %d failed: %s%n%s%n", seed, failed.kind(), failed.detail());
-            if (count(FAILED + ": " + failed.kind()) <= REPRODUCTIONS_PER_KIND) reproduce(court, seed, trial, failed);
-        } else {
-            count("undefined");
+    /** A case that hangs is named at once, since a deadlock may not yield to the interruption. */
+    private Verdict hearOrInterrupt(Court court, long seed, Case trial) throws SQLException {
+        var worker = Thread.currentThread();
+        Runnable interrupt = () -> {
+            tally.count(FuzzTally.FAILED);
+            System.out.printf(
+                    "Seed %d failed: it hangs%n%s%n", seed, trial.query().sql());
+            Stream.of(ManagementFactory.getThreadMXBean().dumpAllThreads(true, true))
+                    .forEach(System.out::print);
+            worker.interrupt();
+        };
+        var alarm = alarms.schedule(interrupt, MINUTES_TO_HANG, TimeUnit.MINUTES);
+        try {
+            return court.hear(trial);
+        } finally {
+            alarm.cancel(false);
         }
-        if (count("queries") % SEEDS_PER_PROGRESS_LINE == 0) System.out.println(tally);
     }
 
     private static void reproduce(Court court, long seed, Case trial, Failed failure) {
         if (Database.LARGEST_TABLE > 1000) {
-            System.out.printf(
-                    "== Seed %d: %s%n%s%n%s%n==%n",
-                    seed, failure.detail(), trial.settings(), trial.query().sql());
+            System.out.printf("== Seed %d ran with %s%n", seed, trial.settings());
             return;
         }
         var latest = new Failed[] {failure};
         var small = Shrinker.shrink(trial, candidate -> {
             try {
-                boolean affordable =
-                        court.size(candidate.database(), candidate.query().join())
-                                        .orElse(0)
-                                <= Court.MOST_ROWS;
-                if (affordable
+                court.engines().load(candidate.database());
+                if (Check.of(court.engines(), candidate.query()).isAffordable()
                         && court.hear(candidate) instanceof Failed again
                         && again.kind().equals(failure.kind())) {
                     latest[0] = again;
                     return true;
                 }
                 return false;
-            } catch (SQLException | IOException e) {
+            } catch (SQLException e) {
                 throw new IllegalStateException(e);
             }
         });
         System.out.printf(
                 "%n== Seed %d, shrunk: %s%n%s%n%s==%n", seed, failure.kind(), latest[0].detail(), small.script());
-    }
-
-    private int count(String trait) {
-        return tally.merge(trait, 1, Integer::sum);
     }
 }

@@ -29,6 +29,10 @@ record Keys(List<Type> types, List<String> awkward, IntFunction<String> ordinary
     static final Keys BOOLEANS =
             new Keys(List.of(exact("BOOLEAN")), List.of(), index -> String.valueOf(index % 2 == 0), List.of("(NOT $)"));
 
+    /** A name for each digit. Most of the names can be cast to numbers. */
+    static final Keys DIGIT_NAMES = new Keys(
+            List.of(Type.STRING), List.of(), digit -> digit < 8 ? "" + digit : "n/a " + digit, List.of("upper($)"));
+
     private static final Keys INTEGERS = new Keys(
             List.of(Type.INT, Type.BIGINT),
             List.of("0", "-1", "-2147483648", "2147483647"),
@@ -105,6 +109,22 @@ record Keys(List<Type> types, List<String> awkward, IntFunction<String> ordinary
                     List.of("a,b", "ab", "ab,", ",ab", ""),
                     index -> "k," + index,
                     List.of("coalesce($, $)")));
+
+    /** Those that Spark and DuckDB compare, sort and group alike. */
+    private static final List<Keys> PLAIN = List.of(
+            INTEGERS,
+            new Keys(List.of(Type.INT), List.of(), String::valueOf, ARITHMETIC),
+            new Keys(List.of(Type.STRING), CASED, index -> "k" + index, TEXTUAL),
+            new Keys(List.of(decimal(9, 2), decimal(24, 6)), List.of(), index -> index + ".25", List.of("$ * 2")),
+            new Keys(
+                    List.of(Type.DATE),
+                    List.of(),
+                    index -> LocalDate.EPOCH.plusDays(index).toString(),
+                    List.of("$ + 1")));
+
+    static Keys drawPlain(Dice dice) {
+        return dice.pick(PLAIN);
+    }
 
     static Keys draw(Dice dice) {
         return dice.chance(0.3) ? dice.pick(INTEGERS, LONGS) : dice.pick(OTHERS);

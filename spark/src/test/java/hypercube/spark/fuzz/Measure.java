@@ -83,6 +83,11 @@ record Measure(
                 : new Measure(measure.types, measure.value, measure.difference, measure.literal, List.of());
     }
 
+    /** Small numbers that are not negative, whose arithmetic is the same in Spark and in DuckDB. */
+    static Measure drawPlain(Dice dice) {
+        return dice.chance(0.6) ? number(List.of(Type.DOUBLE), "1", "0.1") : number(List.of(Type.INT), "10", "1");
+    }
+
     boolean hasRatios() {
         return literal.equals(NUMBER);
     }

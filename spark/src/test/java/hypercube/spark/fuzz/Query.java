@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * @param columns the select list: plain columns, then any aggregates
  * @param around the query that reads the block, where {@code $} stands for it; its first column is called o0
  */
-record Query(Join join, List<String> columns, Form form, String around) {
+record Query(Join join, List<String> columns, Form form, String around) implements Statement {
     static final String ALONE = "$";
     static final int LIMIT = 7;
 
@@ -73,8 +73,9 @@ record Query(Join join, List<String> columns, Form form, String around) {
                 "WITH j AS ($) SELECT * FROM j UNION ALL SELECT * FROM j WHERE o0 % 2 = 0");
     }
 
-    String sql() {
-        return form == Form.SOME ? unlimitedSql() + " LIMIT " + LIMIT : unlimitedSql();
+    @Override
+    public String sql() {
+        return form == Form.SOME || form == Form.TOP ? unlimitedSql() + " LIMIT " + LIMIT : unlimitedSql();
     }
 
     /** The query whose answer holds every row that this one may give. */
@@ -84,16 +85,11 @@ record Query(Join join, List<String> columns, Form form, String around) {
                 .collect(joining(", "));
         var ending = switch (form) {
             case GROUPED -> "\nGROUP BY ALL";
-            case ORDERED -> "\nORDER BY ALL";
-            case TOP -> "\nORDER BY ALL LIMIT " + LIMIT;
+            case ORDERED, TOP -> "\nORDER BY ALL";
             default -> "";
         };
         return around.replace(
                 "$", (form == Form.DISTINCT ? "SELECT DISTINCT " : "SELECT ") + list + "\n" + join.sql() + ending);
-    }
-
-    boolean isOrdered() {
-        return form == Form.ORDERED || form == Form.TOP;
     }
 
     /** Spark pushes a LIMIT into the sides of a bare product, and a semi or anti join into a block. Either ends a block early. */

@@ -25,7 +25,8 @@ final class Shrinker {
         var shrinker = new Shrinker(failing, stillFails);
         for (int pass = 0; pass < 2; pass++) {
             shrinker.shrinkSettings();
-            shrinker.shrinkQuery();
+            if (failing.query() instanceof Query) shrinker.shrinkQuery();
+            else shrinker.shrinkSyntax();
             shrinker.shrinkTables();
         }
         return shrinker.smallest;
@@ -51,10 +52,20 @@ final class Shrinker {
         thin(join().keys(), 0, keys -> with(join().withConditions(keys, join().tests())));
     }
 
+    /** Goes once through the omissions. After one that is adopted, the next of the smaller tree has its place in the list. */
+    private void shrinkSyntax() {
+        for (int next = 0; tries < MOST_TRIES; ) {
+            var nested = (NestedQuery) smallest.query();
+            var candidate = nested.syntax().smaller().skip(next).findFirst();
+            if (candidate.isEmpty()) return;
+            if (!adopt(smallest.withQuery(nested.withSyntax(candidate.get())))) next++;
+        }
+    }
+
     private void shrinkTables() {
         for (int i = 0; i < smallest.database().tables().size(); i++) {
             int index = i;
-            if (!query().sql().contains(table(index).name())) continue;
+            if (!smallest.query().sql().contains(table(index).name())) continue;
             adopt(with(index, table(index).withStorage(Storage.RDD, 1)));
             thin(table(index).rows(), 1, rows -> with(index, table(index).withRows(rows)));
         }
@@ -79,7 +90,7 @@ final class Shrinker {
     }
 
     private Query query() {
-        return smallest.query();
+        return (Query) smallest.query();
     }
 
     private Join join() {
@@ -97,6 +108,6 @@ final class Shrinker {
     private Case with(int index, Table table) {
         var tables = new ArrayList<>(smallest.database().tables());
         tables.set(index, table);
-        return new Case(smallest.database().withTables(tables), smallest.settings(), query());
+        return new Case(smallest.database().withTables(tables), smallest.settings(), smallest.query());
     }
 }

@@ -1,5 +1,6 @@
 package hypercube.spark.fuzz;
 
+import hypercube.spark.Outcome;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
@@ -13,12 +14,9 @@ import scala.jdk.javaapi.CollectionConverters;
 /** What Spark's optimiser makes of a query without the engine. The engine is excused only for what shows here. */
 record SparksPlan(LogicalPlan root) {
     static SparksPlan of(SparkSession spark, Query query) {
-        spark.conf().set("spark.hypercube.enabled", false);
-        try {
-            return new SparksPlan(spark.sql(query.sql()).queryExecution().optimizedPlan());
-        } finally {
-            spark.conf().unset("spark.hypercube.enabled");
-        }
+        return Outcome.withoutEngine(
+                spark,
+                () -> new SparksPlan(spark.sql(query.sql()).queryExecution().optimizedPlan()));
     }
 
     /** Whether a limit, or a join that is not inner, was pushed between two inner joins. */

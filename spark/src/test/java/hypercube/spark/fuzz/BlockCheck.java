@@ -1,0 +1,108 @@
+package hypercube.spark.fuzz;
+
+import hypercube.spark.Answer;
+import hypercube.spark.Outcome;
+import hypercube.spark.fuzz.Verdict.Failed;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+
+/**
+ * Checks one block's answer, rounds and estimate. DuckDB is asked first because it is cheap. Where it differs, or cannot
+ * say, Spark's own joins decide, since the two disagree about the awkward types and it is Spark's meaning that the
+ * engine must keep. Neither is asked for the query's LIMIT, which is applied here.
+ */
+record BlockCheck(Engines engines, Query query) implements Check {
+    /** Now and then Spark decides anyway, lest the engine share a meaning with DuckDB that is not Spark's. */
+    private static final int SPOT_CHECK_PERIOD = 16;
+
+    private static final String DECIDED_BY_SPARK = "decided by Spark";
+
+    /** Words by which a plan says that it folds, bands, prunes and splits. */
+    private static final List<String> MEANS = List.of("folding", "bands of", "key filter", "split over");
+
+    @Override
+    public boolean isAffordable() {
+        return engines.count(query.join().sql(), Court.MOST_ROWS).orElse(0) <= Court.MOST_ROWS;
+    }
+
+    @Override
+    public List<String> relatives(Dice dice) {
+        return Stream.generate(() -> query.join().relative(dice))
+                .limit(dice.between(0, 4))
+                .filter(join -> engines.count(join.sql(), Court.MOST_ROWS).orElse(Integer.MAX_VALUE) <= Court.MOST_ROWS)
+                .map(join -> query.withJoin(join).sql())
+                .toList();
+    }
+
+    @Override
+    public Outcome run() {
+        return Outcome.of(engines.spark, query.sql());
+    }
+
+    @Override
+    public Verdict judge(Outcome outcome) {
+        var answer = outcome.answer();
+        var traits = new ArrayList<String>();
+        boolean spotCheck = query.sql().hashCode() % SPOT_CHECK_PERIOD == 0;
+        if (spotCheck
+                || engines.askDuckDb(query.unlimitedSql())
+                        .filter(expected -> agree(answer, expected))
+                        .isEmpty()) {
+            traits.add(DECIDED_BY_SPARK);
+            var expected = Outcome.pairwise(engines.spark, query.unlimitedSql());
+            if (!agree(answer, expected)) return new Failed("wrong answer", answer.against(expected));
+        }
+        if (!outcome.fallbacks().stream().allMatch(query::mayLeaveToSpark)) {
+            return mayRaise()
+                    ? new Verdict.Agreed(traits)
+                    : new Failed("unexpected fallback", "" + outcome.fallbacks());
+        }
+        // Spark's optimiser drops a join that it can see is empty, and never runs one whose rows nobody reads.
+        boolean joined = engines.count(query.join().sql(), 0).orElse(0) > 0
+                && !answer.rows().isEmpty();
+        boolean mustRun = joined && query.around().equals(Query.ALONE) && !traits.contains(DECIDED_BY_SPARK);
+        int rounds = query.join().rounds();
+        if (outcome.rounds() > rounds && SparksPlan.of(engines.spark, query).cutsABlock()) rounds = query.mostRounds();
+        if (outcome.rounds() > rounds || mustRun && outcome.rounds() == 0) {
+            return new Failed("wrong rounds", outcome.rounds() + " rounds where " + rounds + " were expected");
+        }
+        // On a cluster the estimate may hold a reserve for the loss of an executor.
+        if (!outcome.keptEstimate() && !(outcome.accuracy() < 1 && (engines.isCluster() || mayStopEarly()))) {
+            return Failed.missedEstimate(outcome);
+        }
+        var plan = outcome.report().estimate().text().toLowerCase();
+        traits.add("means " + MEANS.stream().filter(plan::contains).toList());
+        return new Verdict.Agreed(traits);
+    }
+
+    /** Spark drops an ORDER BY of constants, and then any rows will do. */
+    private boolean mayStopEarly() {
+        return query.form() == Query.Form.SOME
+                || query.form() == Query.Form.TOP
+                        && !SparksPlan.of(engines.spark, query).sortsAJoin();
+    }
+
+    private boolean agree(Answer answer, Answer unlimited) {
+        int limited = Math.min(Query.LIMIT, unlimited.rows().size());
+        return switch (query.form()) {
+            case SOME -> answer.minus(unlimited).isEmpty() && answer.rows().size() == limited;
+            case TOP -> answer.rows().equals(unlimited.rows().subList(0, limited));
+            case ORDERED -> answer.equals(unlimited);
+            default -> answer.sorted().equals(unlimited.sorted());
+        };
+    }
+
+    /** Whether a condition overflows on some rows. The engine may then leave the join to Spark's order of evaluation. */
+    private boolean mayRaise() {
+        return query.join().conditionsAlone().anyMatch(sql -> {
+            try {
+                Outcome.pairwise(engines.spark, sql);
+                return false;
+            } catch (Exception raised) {
+                return ExceptionUtils.indexOfType(raised, ArithmeticException.class) >= 0;
+            }
+        });
+    }
+}

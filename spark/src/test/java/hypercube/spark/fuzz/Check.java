@@ -1,0 +1,24 @@
+package hypercube.spark.fuzz;
+
+import hypercube.spark.Outcome;
+import java.sql.SQLException;
+import java.util.List;
+
+/** How one query is run and judged, which depends on its grammar. The tables and the settings are in place. */
+sealed interface Check permits BlockCheck, NestedCheck {
+    static Check of(Engines engines, Statement statement) {
+        return statement instanceof Query query
+                ? new BlockCheck(engines, query)
+                : new NestedCheck(engines, (NestedQuery) statement);
+    }
+
+    /** Whether the query is valid and small enough to be run. */
+    boolean isAffordable();
+
+    /** Queries that differ in some constants, and may share a round with this one. */
+    List<String> relatives(Dice dice);
+
+    Outcome run();
+
+    Verdict judge(Outcome outcome) throws SQLException;
+}

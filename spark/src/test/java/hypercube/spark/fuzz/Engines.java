@@ -1,0 +1,85 @@
+package hypercube.spark.fuzz;
+
+import hypercube.spark.Answer;
+import hypercube.spark.DuckDb;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.UUID;
+import org.apache.commons.io.FileUtils;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.types.StructType;
+
+/** A session of Spark and a DuckDB that hold the same tables, for one thread. */
+final class Engines implements AutoCloseable {
+    private static final StructType TEXT = StructType.fromDDL(String.join(" STRING, ", Table.COLUMNS) + " STRING");
+
+    final SparkSession spark;
+    final DuckDb duckDb = new DuckDb(1, Duration.ofSeconds(20));
+
+    private final Path scratch = Files.createTempDirectory("fuzz");
+    private final Map<String, Table> loaded = new HashMap<>();
+
+    Engines(SparkSession shared) throws SQLException, IOException {
+        spark = shared.newSession();
+        spark.conf().set("spark.sql.planChangeValidation", true);
+        duckDb.execute("CREATE MACRO datediff(later, earlier) AS later - earlier");
+    }
+
+    boolean isCluster() {
+        return !spark.sparkContext().isLocal();
+    }
+
+    /** On a cluster a table has two more partitions than it was drawn with, so that every executor may hold some. */
+    void load(Database database) throws SQLException {
+        for (Table table : database.tables()) {
+            if (table == loaded.put(table.name(), table)) continue;
+            duckDb.createText("text", Table.COLUMNS, table.rows());
+            duckDb.execute("CREATE OR REPLACE TABLE %s AS SELECT %s FROM text"
+                    .formatted(table.name(), String.join(", ", table.decoders(Type::duckDb))));
+            var text = table.rows().stream().map(row -> RowFactory.create(row.toArray()));
+            var rows = spark.createDataFrame(text.toList(), TEXT)
+                    .selectExpr(table.decoders(Type::spark).toArray(String[]::new));
+            spark.catalog().dropTempView(table.name());
+            table.storage()
+                    .hold(rows, table.partitions() + (isCluster() ? 2 : 0), newFolder())
+                    .createOrReplaceTempView(table.name());
+        }
+    }
+
+    /** Its name only. It goes when the engines are closed. */
+    Path newFolder() {
+        return scratch.resolve(UUID.randomUUID().toString());
+    }
+
+    /** Nothing if DuckDB raises an error, or takes too long. */
+    Optional<Answer> askDuckDb(String sql) {
+        try {
+            return Optional.of(duckDb.answer(sql));
+        } catch (SQLException cannotSay) {
+            return Optional.empty();
+        }
+    }
+
+    /** DuckDB's count of the rows, which stops at one more than {@code most}. */
+    OptionalInt count(String from, int most) {
+        return askDuckDb("SELECT count(*) FROM (SELECT 1 %s LIMIT %d)".formatted(from, most + 1)).stream()
+                .mapToInt(answer -> Integer.parseInt(answer.rows().get(0)))
+                .findAny();
+    }
+
+    @Override
+    public void close() throws SQLException, IOException {
+        List.copyOf(loaded.keySet()).forEach(spark.catalog()::dropTempView);
+        duckDb.close();
+        FileUtils.deleteDirectory(scratch.toFile());
+    }
+}

@@ -1,0 +1,96 @@
+package hypercube.spark.fuzz;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A piece of SQL as a tree, which can be written in either dialect and made smaller. Each {@code $} of a template
+ * stands for the next of the parts.
+ */
+record Syntax(Kind kind, String sparkTemplate, String duckDbTemplate, List<Syntax> parts) {
+    enum Kind {
+        /** It has at least a table's columns, so any other relation may take its place. */
+        RELATION,
+        /** The query has as well-defined an answer without it. */
+        OPTIONAL,
+        REQUIRED
+    }
+
+    static final Syntax NOTHING = of("");
+
+    /** @param parts trees, or anything else as its text */
+    static Syntax of(String template, Object... parts) {
+        return inDialects(template, template, parts);
+    }
+
+    static Syntax inDialects(String spark, String duckDb, Object... parts) {
+        var trees = Stream.of(parts).map(part -> part instanceof Syntax tree ? tree : of(part.toString()));
+        return new Syntax(Kind.REQUIRED, spark, duckDb, trees.toList());
+    }
+
+    static Syntax optional(String template, Object... parts) {
+        return of(template, parts).as(Kind.OPTIONAL);
+    }
+
+    static Syntax table(String name) {
+        return of(name).as(Kind.RELATION);
+    }
+
+    static Syntax subquery(String template, Object... parts) {
+        return of("(" + template + ")", parts).as(Kind.RELATION);
+    }
+
+    static Syntax concat(List<Syntax> parts) {
+        return of(String.join("", Collections.nCopies(parts.size(), "$")), parts.toArray());
+    }
+
+    String spark() {
+        return write(Syntax::sparkTemplate);
+    }
+
+    String duckDb() {
+        return write(Syntax::duckDbTemplate);
+    }
+
+    /** The trees that differ from this by one omission, the largest omissions first. Some of them are not valid SQL. */
+    Stream<Syntax> smaller() {
+        var here = switch (kind) {
+            case RELATION -> parts.stream().flatMap(Syntax::relations);
+            case OPTIONAL -> Stream.of(NOTHING);
+            case REQUIRED -> Stream.<Syntax>empty();
+        };
+        var below = IntStream.range(0, parts.size())
+                .boxed()
+                .flatMap(index -> parts.get(index).smaller().map(part -> with(index, part)));
+        return Stream.concat(here, below);
+    }
+
+    /** The relations in this tree, the innermost first. */
+    private Stream<Syntax> relations() {
+        var below = parts.stream().flatMap(Syntax::relations);
+        return kind == Kind.RELATION ? Stream.concat(below, Stream.of(this)) : below;
+    }
+
+    private Syntax as(Kind kind) {
+        return new Syntax(kind, sparkTemplate, duckDbTemplate, parts);
+    }
+
+    private Syntax with(int index, Syntax part) {
+        var changed = new ArrayList<>(parts);
+        changed.set(index, part);
+        return new Syntax(kind, sparkTemplate, duckDbTemplate, changed);
+    }
+
+    private String write(Function<Syntax, String> dialect) {
+        var pieces = dialect.apply(this).split("\\$", -1);
+        var text = new StringBuilder(pieces[0]);
+        for (int i = 0; i < parts.size(); i++) {
+            text.append(parts.get(i).write(dialect)).append(pieces[i + 1]);
+        }
+        return text.toString();
+    }
+}
