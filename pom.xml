@@ -72,6 +72,10 @@
           <configuration>
             <argLine>@${maven.multiModuleProjectDirectory}/jvm.options -Xmx6g -XX:TieredStopAtLevel=${compilerTier}</argLine>
             <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
+            <systemPropertyVariables>
+              <!-- Every Spark in a test checks the plan after each rule that changes it, ours included. -->
+              <spark.sql.planChangeValidation>true</spark.sql.planChangeValidation>
+            </systemPropertyVariables>
           </configuration>
         </plugin>
         <plugin>

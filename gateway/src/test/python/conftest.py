@@ -68,6 +68,7 @@ class Gateway:
             spark.driver.host=127.0.0.1
             spark.ui.port=0
             spark.sql.shuffle.partitions=4
+            spark.sql.planChangeValidation=true
             spark.hypercube.store={self.folder}/store
             spark.hypercube.gateway.port={self.port}
             spark.hypercube.gateway.httpPort={self.http_port}

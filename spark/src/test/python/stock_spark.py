@@ -13,6 +13,7 @@ jar, edges = sys.argv[1], int(sys.argv[2]) if len(sys.argv) > 2 else 300_000
 spark = (
     SparkSession.builder.config("spark.jars", jar)
     .config("spark.sql.extensions", "hypercube.spark.HypercubeExtension")
+    .config("spark.sql.planChangeValidation", True)
     .getOrCreate()
 )
 

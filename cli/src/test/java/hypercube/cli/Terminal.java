@@ -68,7 +68,8 @@ record Terminal(Path folder) {
                 .directory(folder.toFile())
                 .redirectOutput(out.toFile())
                 .redirectError(err.toFile());
-        process.environment().put("HYPERCUBE_JAVA_OPTIONS", "-Xmx2g -XX:ActiveProcessorCount=4");
+        var options = "-Xmx2g -XX:ActiveProcessorCount=4 -Dspark.sql.planChangeValidation=true";
+        process.environment().put("HYPERCUBE_JAVA_OPTIONS", options);
         return new Running(process.start(), out, err);
     }
 
