@@ -132,7 +132,7 @@ public final class Combiner {
         for (int key = 0; key < keys; key++) {
             hash = Hash.index(hash + given[key].digest(row));
         }
-        int at = Hash.range(hash, slots.length);
+        int at = Hash.slot(hash, slots.length);
         while (slots[at] != 0 && !belongs(row, slots[at] - 1)) {
             at = at + 1 == slots.length ? 0 : at + 1;
         }

@@ -5,13 +5,20 @@ import hypercube.core.tile.Hash;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A hash table from each scrambled key of a lane to its run of rows. */
 final class KeyTable {
+    /** How far a pair may lie from its home. Random keys stay within this, so those that do not were made to collide. */
+    private static final int MAX_DISTANCE = 2 * 128;
+
     /** Pairs of a key and its range, each near where the key's high bits say. */
     private final long[] table;
 
     private final int capacity;
+
+    /** Whether the keys collided, and are placed by {@link Hash#slot} instead. That makes every search slower. */
+    private boolean rehashed;
 
     /**
      * @param starts of partitions by the keys' high bits. Each fills its own section of the table, which fits the cache.
@@ -22,19 +29,20 @@ final class KeyTable {
         capacity = section * partitions;
         table = new long[2 * capacity];
         Queue<Long> overflow = new ConcurrentLinkedQueue<>();
+        var crowded = new AtomicBoolean();
         Cores.stretches(partitions, keys.length, (first, last) -> {
             int[] runs = new int[0];
             for (int partition = first; partition < last; partition++) {
                 int rows = starts[partition + 1] - starts[partition];
                 runs = runs.length > rows ? runs : new int[rows + rows / 4 + 1];
                 int count = findRuns(keys, starts[partition], starts[partition + 1], runs);
-                fill(keys, runs, count, 2 * section * partition, 2 * section * (partition + 1), overflow);
+                if (!fill(keys, runs, count, 2 * section * partition, 2 * section * (partition + 1), overflow)) {
+                    crowded.set(true);
+                }
             }
         });
-        for (long range : overflow) {
-            long key = keys[Index.from(range)];
-            int at = free(home(key), table.length);
-            put(at < table.length ? at : free(0, table.length), key, range);
+        if (crowded.get() || !overflow.stream().allMatch(range -> insert(keys, range) <= MAX_DISTANCE)) {
+            rehash(keys);
         }
     }
 
@@ -53,7 +61,7 @@ final class KeyTable {
             unfinished[searches] = i;
             searches += (int) (ranges[i] >>> 63);
         }
-        for (int distance = 2; searches > 0; distance += 2) {
+        for (int distance = 2; searches > 0 && (rehashed || distance <= MAX_DISTANCE); distance += 2) {
             int kept = 0;
             for (int search = 0; search < searches; search++) {
                 int i = unfinished[kept] = unfinished[search];
@@ -62,6 +70,9 @@ final class KeyTable {
                 kept += (int) (ranges[i] >>> 63);
             }
             searches = kept;
+        }
+        for (int search = 0; search < searches; search++) {
+            ranges[unfinished[search]] = 0;
         }
     }
 
@@ -84,19 +95,45 @@ final class KeyTable {
         return count;
     }
 
-    private void fill(long[] keys, int[] runs, int count, int start, int end, Queue<Long> overflow) {
+    /** Gives up, and returns false, if the keys are too crowded. */
+    private boolean fill(long[] keys, int[] runs, int count, int start, int end, Queue<Long> overflow) {
         // One sweep brings the section into the cache far sooner than the insertions would.
         Arrays.fill(table, start, end, 0);
         for (int run = 0; run < count; run++) {
             long key = keys[runs[run]];
             long range = Index.range(runs[run], runs[run + 1]);
-            int at = free(home(key), end);
-            if (at < end) {
+            int home = home(key);
+            int at = free(home, end);
+            if (at - home > MAX_DISTANCE || 2 * run > end - start + MAX_DISTANCE) {
+                return false;
+            } else if (at < end) {
                 put(at, key, range);
             } else {
                 overflow.add(range);
             }
         }
+        return true;
+    }
+
+    private void rehash(long[] keys) {
+        rehashed = true;
+        Arrays.fill(table, 0);
+        for (int from = 0, to = 1; to <= keys.length; to++) {
+            if (to == keys.length || keys[to] != keys[from]) {
+                insert(keys, Index.range(from, to));
+                from = to;
+            }
+        }
+    }
+
+    /** Puts a run wherever there is room, and returns its distance from its home. */
+    private int insert(long[] keys, long range) {
+        long key = keys[Index.from(range)];
+        int home = home(key);
+        int at = free(home, table.length);
+        at = at < table.length ? at : free(0, table.length);
+        put(at, key, range);
+        return Math.floorMod(at - home, table.length);
     }
 
     /** The first free place in a stretch, or its end. */
@@ -114,6 +151,6 @@ final class KeyTable {
     }
 
     private int home(long key) {
-        return 2 * Hash.range(key, capacity);
+        return 2 * (rehashed ? Hash.slot(key, capacity) : Hash.range(key, capacity));
     }
 }

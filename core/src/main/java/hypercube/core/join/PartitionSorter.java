@@ -85,7 +85,7 @@ final class PartitionSorter {
             long key = keys[from + i];
             // A free slot then seems to hold this very key.
             words[0] = key;
-            int at = Hash.range(key << Partitions.MAX_BITS, slotCount);
+            int at = Hash.slot(key, slotCount);
             while (words[slots[at]] != key) {
                 at = at + 1 == slotCount ? 0 : at + 1;
             }

@@ -11,7 +11,7 @@ import hypercube.core.tile.Rows;
 final class Partitions {
     private static final int SEGMENT_ROWS = 1 << 15;
     private static final int PARTITION_ROWS = 1 << 13;
-    static final int MAX_BITS = 10;
+    private static final int MAX_BITS = 10;
 
     final int[] starts;
     final int[] rows;

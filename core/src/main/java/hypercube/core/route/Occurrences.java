@@ -22,7 +22,7 @@ final class Occurrences {
     }
 
     private int find(long hash) {
-        int at = Hash.range(hash, hashes.length);
+        int at = Hash.slot(hash, hashes.length);
         while (counts[at] != 0 && hashes[at] != hash) {
             at = at + 1 & hashes.length - 1;
         }

@@ -98,7 +98,7 @@ public final class Chunk {
         int[] table = new int[4 * Integer.highestOneBit(used.length | 1)];
         int distinct = 0;
         for (int row : used) {
-            int at = Hash.range(rows.hash(columns, row), table.length);
+            int at = Hash.slot(rows.hash(columns, row), table.length);
             while (table[at] != 0 && !same(atoms, columns, used[table[at] - 1], row)) {
                 at = at + 1 & table.length - 1;
             }

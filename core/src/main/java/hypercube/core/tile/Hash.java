@@ -1,7 +1,11 @@
 package hypercube.core.tile;
 
+import java.security.SecureRandom;
+
 /** Two unrelated, one-to-one scramblings of a word. */
 public final class Hash {
+    private static final long SECRET = new SecureRandom().nextLong();
+
     private Hash() {}
 
     /** For routing and sketches. */
@@ -16,6 +20,14 @@ public final class Hash {
     public static long index(long word) {
         long hash = (word ^ word >>> 33) * 0xFF51AFD7ED558CCDL;
         return (hash ^ hash >>> 33) * 0xC4CEB9FE1A85EC53L;
+    }
+
+    /**
+     * Where a search begins in a hash table of {@code count} slots. The two scramblings are easy to undo, so keys can be
+     * made that all meet under them. This one differs in each process, and nothing but speed may depend on it.
+     */
+    public static int slot(long hash, int count) {
+        return range(index(hash + SECRET), count);
     }
 
     /** Which of {@code count} equal ranges holds the hash. */

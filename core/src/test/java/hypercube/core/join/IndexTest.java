@@ -10,7 +10,9 @@ import hypercube.core.tile.Rows;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** What the random trials are too small for: many segments and threads, long runs, and a partition that is mostly a hub. */
 class IndexTest {
@@ -45,6 +47,45 @@ class IndexTest {
                 checkRun(rows, index, key, Index.from(ranges[key]), Index.to(ranges[key]));
             }
         }
+    }
+
+    /** A table that these keys crowd into one stretch would need about 10^12 steps. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void keysThatWereMadeToCollideAreFoundAllTheSame() {
+        checkLookUps(LongStream.range(0, 2_000_000).toArray());
+    }
+
+    /** Here each key has a slot of its own, but a search for an absent one finds no free slot for a long way. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void keysThatFillHalfTheTableWithoutAGapDoNotHoldOtherSearchesUp() {
+        long step = Long.MAX_VALUE / 1_000_150;
+        checkLookUps(LongStream.range(0, 2_000_000)
+                .map(i -> i % 1_000_000 * step + step / 2 + i / 1_000_000)
+                .toArray());
+    }
+
+    /** Indexes two rows for each of the first half of the hashes, and looks for all. */
+    private static void checkLookUps(long[] wanted) {
+        int count = wanted.length / 2;
+        long[] keys = IntStream.range(0, 2 * count)
+                .mapToLong(row -> scrambledTo(wanted[row * 7 % count]))
+                .toArray();
+        var column = new Column(keys, null, null);
+        var index = new Index(new Rows(keys.length, new Column[] {column, column, column}), ATOM, SHAPE);
+        long[] ranges = new long[wanted.length];
+        index.firstKeys.lookUp(wanted, wanted.length, ranges, new int[wanted.length]);
+        for (int key = 0; key < wanted.length; key++) {
+            assertEquals(key < count ? 2 : 0, Index.length(ranges[key]));
+        }
+    }
+
+    /** The inverse of {@link Hash#index}. */
+    private static long scrambledTo(long hash) {
+        long word = hash * 0x9CB4B2F8129337DBL;
+        word = (word ^ word >>> 33) * 0x4F74430C22A54005L;
+        return word ^ word >>> 33;
     }
 
     private static void checkRun(Rows rows, Index index, long key, int from, int to) {
