@@ -104,6 +104,21 @@ def test_ordinary_sql(ann, sql):
     ann.sql(sql).collect()
 
 
+def test_a_session_can_be_made_again_from_its_state(gateway, add_user):
+    token = add_user("mover")
+    first, second = gateway.connect(token), gateway.connect(token)
+    first.sql("CALL pin(1)")
+    first.sql("SET TIME ZONE 'Europe/Berlin'")
+    state = first.sql("CALL session_state()").collect()
+    settings = [row for row in state if row.item.startswith("setting ")]
+    assert [row.item for row in settings] == ["setting spark.hypercube.version", "setting spark.sql.session.timeZone"]
+    for row in settings:
+        second.sql(*row.restore)
+    assert second.sql("CALL session_state()").collect() == state
+    for row in settings:
+        second.sql(row.remove)
+
+
 def test_own_results_can_be_written_and_read(ann):
     home = ann.sql("CALL whoami()").first().results
     ann.sql("CALL run(:sql, out => 'night/rings')", {"sql": TRIANGLES})
