@@ -34,12 +34,18 @@ final class SessionLog {
     private int applied;
     private boolean checked = true;
 
+    /** A statement whose changes have not been looked at, as when it was cancelled half-way; otherwise null. */
+    private String unlogged;
+
     /** Gives the gateway's session the logged state, if it does not have it yet. Throws if that cannot be done. */
     void replayAt(Gateway gateway) {
         if (gateway != follower) {
             follower = gateway;
             applied = 0;
             checked = statements.isEmpty();
+            unlogged = null;
+        } else if (unlogged != null) {
+            logChanges(gateway);
         }
         for (; applied < statements.size(); applied++) {
             try {
@@ -64,7 +70,13 @@ final class SessionLog {
 
     /** Runs a statement at a gateway that has the logged state, and logs what it changes. */
     <T> T record(Gateway gateway, String sql, Supplier<T> statement) {
+        unlogged = sql;
         T result = statement.get();
+        logChanges(gateway);
+        return result;
+    }
+
+    private void logChanges(Gateway gateway) {
         var after = stateAt(gateway);
         state.forEach((name, item) -> {
             if (!after.containsKey(name)) {
@@ -75,12 +87,12 @@ final class SessionLog {
         after.forEach((name, item) -> {
             if (!item.equals(state.get(name))) {
                 changedItems.add(name);
-                statements.addAll(item.restore == null ? List.of(sql) : item.restore);
+                statements.addAll(item.restore == null ? List.of(unlogged) : item.restore);
             }
         });
         state = after;
         applied = statements.size();
-        return result;
+        unlogged = null;
     }
 
     private static Map<String, Item> stateAt(Gateway gateway) {
