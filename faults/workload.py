@@ -10,7 +10,32 @@ from pathlib import Path
 
 import duckdb
 
-QUERIES = {file.stem: file.read_text() for file in sorted((Path(__file__).parent / "queries").glob("*.sql"))}
+
+@dataclasses.dataclass(frozen=True)
+class Outline:
+    """How a query must run: its blocks of inner joins, their rounds in sequence, and the kinds of its other joins."""
+
+    blocks: int = 1
+    rounds: int = 1
+    left_to_spark: tuple = ()
+
+
+def read_queries(folder):
+    return {file.stem: file.read_text() for file in sorted((Path(__file__).parent / folder).glob("*.sql"))}
+
+
+# Each of these is one block of inner joins over plain tables.
+QUERIES = read_queries("queries")
+# These have several blocks, or work of Spark's own before or between them.
+COMPOUND = read_queries("queries/compound")
+OUTLINES = {
+    "union": Outline(blocks=2),
+    "fed": Outline(blocks=2, rounds=2),
+    "unwatched": Outline(left_to_spark=("LEFT ANTI",)),
+    "flagged": Outline(left_to_spark=("LEFT OUTER",)),
+    # Spark turns the correlation into an outer join, and joins its result back to the watchlist.
+    "lateral": Outline(blocks=2, left_to_spark=("LEFT OUTER",)),
+}
 # Queries that differ only in a constant, which a night may join in one round.
 KIN = {
     f"{name}-{number}": QUERIES[name].replace(constant, other)
@@ -56,7 +81,11 @@ CONTENTS = """
 
 
 def sql(name):
-    return CONTENTS if name == "contents" else (QUERIES | KIN)[name]
+    return CONTENTS if name == "contents" else (QUERIES | KIN | COMPOUND)[name]
+
+
+def outline(name):
+    return OUTLINES.get(name, Outline())
 
 
 def file(folder, key, table):

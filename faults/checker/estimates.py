@@ -1,12 +1,74 @@
-"""The promises about rows shuffled and their estimate."""
+"""The promises about rows shuffled and their estimate.
 
+A query has one block of inner joins or several. Each block has an estimate of its own, which must be told before that
+block's rows move, and which binds that block. The query's estimate is their sum, and binds the query.
+"""
+
+import collections
+import dataclasses
 import re
 
+import workload
 from checker.answers import nights
 
 LIMIT = 1.5
 CALM_LIMIT = 1.1
 MOVING = ("shuffling", "joining")
+
+# The lines of the command line's standard error that matter here.
+BLOCK_LINE = re.compile(r"Estimate: (\d[\d,]*) rows shuffled\b")
+TOTAL_LINE = re.compile(r"Estimate in all: (\d[\d,]*) rows shuffled\b")
+MOVING_LINE = re.compile(rf" *\d+% (?:{'|'.join(MOVING)})\b")
+FAILOVER_LINE = re.compile(r"Lost the gateway\b")
+
+
+@dataclasses.dataclass
+class Printout:
+    """What the command line printed about one attempt at a query. Each gateway that it tries is another attempt.
+
+    `blocks` has each block's estimate with the time at which it was printed. `total` is the figure that binds: the one
+    block's estimate, or else a total that was printed after the last block's.
+    """
+
+    blocks: list = dataclasses.field(default_factory=list)
+    total: int = None
+    moved_unannounced: bool = False
+
+
+def printouts(query):
+    attempts = [Printout()]
+    for printed_at, line in query.reply.get("printed", []):
+        attempt = attempts[-1]
+        if FAILOVER_LINE.match(line):
+            attempts.append(Printout())
+        elif found := BLOCK_LINE.match(line):
+            attempt.blocks.append((figure(found), printed_at))
+            attempt.total = figure(found) if len(attempt.blocks) == 1 else None
+        elif found := TOTAL_LINE.match(line):
+            attempt.total = figure(found)
+        elif MOVING_LINE.match(line) and not attempt.blocks:
+            attempt.moved_unannounced = True
+    return attempts
+
+
+def figure(found):
+    return int(found[1].replace(",", ""))
+
+
+def binding_printout(query):
+    """The last with an estimate. A later attempt prints none if it finds that the result was published already."""
+    return next((attempt for attempt in reversed(printouts(query)) if attempt.blocks), Printout())
+
+
+def block_estimates(report):
+    return [block["estimated_rows"] for block in report["blocks"]]
+
+
+def reported_joins(history):
+    """Each complete query that has a join, with its report."""
+    for query in history.of("query"):
+        if query.complete and query.reply.get("report") and query.sent["name"] != "contents":
+            yield query, query.reply["report"]
 
 
 def night_runs(history):
@@ -24,7 +86,12 @@ def ledgers(history):
     for query in history.of("query"):
         report = query.reply.get("report") or {}
         if report.get("shuffled_rows"):
-            yield str(query), query.began, query.ended, report["shuffled_rows"], report["estimated_rows"]
+            rows, when = report["shuffled_rows"], (query.began, query.ended)
+            yield str(query), *when, rows, report["estimated_rows"]
+            if (printed := binding_printout(query).total) is not None:
+                yield f"{query}, by what it printed,", *when, rows, printed
+            for number, (ledger, estimate) in enumerate(zip(report["ledgers"], block_estimates(report)), 1):
+                yield f"block {number} of {query}", *when, ledger["shuffled_rows"], estimate
     for label, began, ended, run in night_runs(history):
         if run.get("shuffled_rows"):
             yield label, began, ended, run["shuffled_rows"], run["estimated_rows"]
@@ -39,23 +106,63 @@ def shuffled_rows_stay_within_the_estimate(case):
 
 def the_estimate_comes_first(case):
     for query in case.history.of("query"):
-        if query.sent["name"] == "contents":
-            continue
         seen = query.reply.get("seen", [])
-        if any(phase in MOVING and estimate is None for phase, estimate in seen):
+        if query.sent["name"] != "contents" and any(phase in MOVING and not told for phase, told in seen):
             yield f"{query} moved rows before it had an estimate: {seen}"
-        report = query.reply.get("report") if query.complete else None
-        if not report:
-            continue
-        if report["shuffle_rounds"] != 1 or report["fallbacks"] or not report["shuffled_rows"]:
-            yield f"{query} was not joined in one counted round: {report}"
-        told = [estimate for _, estimate in seen if estimate is not None]
-        if told and told[-1] != report["estimated_rows"] and not case.history.faults_between(query.began, query.ended):
-            yield f"{query} announced {told[-1]} rows, and then reported an estimate of {report['estimated_rows']}"
+        if query.sent["name"] != "contents" and any(attempt.moved_unannounced for attempt in printouts(query)):
+            yield f"{query} moved rows before it printed an estimate: {query.reply['notes'][:500]!r}"
+    for query, report in reported_joins(case.history):
+        if query.client != "pyspark" and not case.history.faults_between(query.began, query.ended):
+            yield from printed_too_late(query, report)
+
+
+def printed_too_late(query, report):
+    """Progress is printed only now and then, so this goes by the clock: a block's join must fit between the printing
+    of its estimate and the reply. Under a fault a gateway may not wait for its client, as docs/sql.md says."""
+    join_millis = [ledger["phase_millis"].get("join", 0) for ledger in report["ledgers"]]
+    # Blocks with equal estimates are paired so that the longest join gets the earliest printing.
+    joins = sorted(zip(block_estimates(report), join_millis), key=lambda join: (join[0], -join[1]))
+    for (rows, printed_at), (_, millis) in zip(sorted(binding_printout(query).blocks), joins):
+        if millis / 1000 > (left := query.ended - printed_at):
+            yield f"{query} printed the estimate {rows} only {left:.3f} s before its end, and joined for {millis} ms"
+
+
+def the_estimate_that_is_told_is_the_one_that_binds(case):
+    """A stock client may send its query again after a fault, unseen, so its statuses count only without one."""
+    for query, report in reported_joins(case.history):
+        blocks = collections.Counter(block_estimates(report))
+        reported = f"and then reported {report['estimated_rows']} for the blocks {block_estimates(report)}"
         if query.client != "pyspark":
-            before_moving = re.split(rf"(?m)^ *\d+% (?:{'|'.join(MOVING)})\b", query.reply["notes"])[0]
-            if not re.search(r"(?i)estimat", before_moving):
-                yield f"{query} printed no estimate before its rows moved: {query.reply['notes'][:500]!r}"
+            printout = binding_printout(query)
+            printed = [rows for rows, _ in printout.blocks]
+            if collections.Counter(printed) != blocks or printout.total != report["estimated_rows"]:
+                yield f"{query} printed {printout.total} for the blocks {printed}, {reported}"
+        elif not case.history.faults_between(query.began, query.ended):
+            for told in (told for _, told in query.reply.get("seen", []) if told):
+                so_far = collections.Counter(told["blocks"])
+                if not so_far or not so_far <= blocks or told["rows"] != sum(told["blocks"]):
+                    yield f"{query} announced {told['rows']} for the blocks {told['blocks']}, {reported}"
 
 
-CHECKS = (shuffled_rows_stay_within_the_estimate, the_estimate_comes_first)
+def each_block_is_one_counted_round(case):
+    """No inner join is left to Spark, and none is left out of the estimate or of the ledger."""
+    for answer in case.answers:
+        if answer.name == "contents" or not answer.report:
+            continue
+        report, expected = answer.report, workload.outline(answer.name)
+        estimates, shuffled = block_estimates(report), [ledger["shuffled_rows"] for ledger in report["ledgers"]]
+        left_to_spark = tuple(sorted(join.partition(" JOIN")[0] for join in report["fallbacks"]))
+        if (found := workload.Outline(len(estimates), report["shuffle_rounds"], left_to_spark)) != expected:
+            yield f"{answer.label} ran as {found}, not as {expected}: {report['fallbacks']}"
+        if report["left_out"] or sum(estimates) != report["estimated_rows"]:
+            yield f"{answer.label} estimated {report['estimated_rows']} for {estimates}, without {report['left_out']}"
+        if len(shuffled) != len(estimates) or not all(shuffled) or sum(shuffled) != report["shuffled_rows"]:
+            yield f"{answer.label} counted {report['shuffled_rows']} rows, and {shuffled} for the blocks {estimates}"
+
+
+CHECKS = (
+    shuffled_rows_stay_within_the_estimate,
+    the_estimate_comes_first,
+    the_estimate_that_is_told_is_the_one_that_binds,
+    each_block_is_one_counted_round,
+)

@@ -13,8 +13,27 @@ import workload
 from checker.verdict import CHECKS, Case
 from history import Fault, History, Request
 
-LEDGER = {"shuffle_rounds": 1, "fallbacks": [], "estimated_rows": 100, "shuffled_rows": 100}
 NIGHT_RESULT = "night/analyst/listed"
+BLOCK_ROWS = (100, 2000)
+FIRST = "Estimate: 100 rows shuffled, 50 to the busiest cell (textbook cube: 300)"
+SECOND = "Estimate: 2,000 rows shuffled, 900 to the busiest cell (textbook cube: 4,000)"
+TOTAL = "Estimate in all: 2,100 rows shuffled, by 2 blocks of joins"
+JOINING = " 60% joining, 2 s"
+FAILOVER = "Lost the gateway m1:15002; looking for another."
+
+
+def figures(outline=workload.Outline()):
+    """The part of a report that is about rows, for a query that ran as it should. Each join takes a second."""
+    blocks = BLOCK_ROWS[: outline.blocks]
+    return {
+        "shuffle_rounds": outline.rounds,
+        "fallbacks": [f"{kind} JOIN ON (a = b): only inner joins run in the cube" for kind in outline.left_to_spark],
+        "left_out": [],
+        "estimated_rows": sum(blocks),
+        "shuffled_rows": sum(blocks),
+        "blocks": [{"estimated_rows": rows} for rows in blocks],
+        "ledgers": [{"shuffled_rows": rows, "phase_millis": {"join": 1000}} for rows in blocks],
+    }
 
 
 class Story(unittest.TestCase):
@@ -53,15 +72,40 @@ class Story(unittest.TestCase):
         self.add(name, "versions", at, {}, report={"status": "complete", "versions": versions})
 
     def query(self, name, query, version, at, pinned=None):
-        report = self.publish(name, workload.sql(query), version)
+        outline = workload.outline(query)
+        report = self.publish(name, workload.sql(query), version) | figures(outline)
         sent = {"name": query, "version": pinned, "url": None}
-        self.add(name, "query", at, sent, report=report, notes="Estimate: 100 rows\n 10% shuffling\n")
+        self.add(name, "query", at, sent, report=report)
+        self.prints(name, FIRST, JOINING, *([SECOND, TOTAL, JOINING] if outline.blocks > 1 else []))
+
+    def prints(self, name, *lines, after=1):
+        printed_at = self.requests[name].began + after
+        self.requests[name].reply |= {"notes": "\n".join(lines), "printed": [(printed_at, line) for line in lines]}
+
+    def compound(self, query):
+        """Adds a query that meets no fault, and returns its report."""
+        self.query("compound", query, 2, at=70)
+        return self.requests["compound"].reply["report"]
+
+    def shuffles(self, name, *block_rows):
+        report = self.requests[name].reply["report"]
+        report["shuffled_rows"] = sum(block_rows)
+        for ledger, rows in zip(report["ledgers"], block_rows):
+            ledger["shuffled_rows"] = rows
+
+    def sees(self, name, *statuses):
+        """Makes it a stock client's query. Each status is a phase and the estimates of the blocks so far."""
+        self.requests[name].client = "pyspark"
+        self.requests[name].reply["printed"] = []
+        self.requests[name].reply["seen"] = [
+            [phase, blocks and {"rows": sum(blocks), "blocks": blocks}] for phase, blocks in statuses
+        ]
 
     def night(self, name, at, version=2):
         (self.folder / "nights/night/analyst").mkdir(parents=True, exist_ok=True)
         (self.folder / "nights/night/analyst/listed.sql").touch()
         self.publish(NIGHT_RESULT, workload.sql("listed"), version)
-        run = LEDGER | {"started_epoch_millis": 1000 * at, "seconds": 1}
+        run = figures() | {"started_epoch_millis": 1000 * at, "seconds": 1}
         summary = {"version": version, "queries": [{"name": "analyst/listed", "status": "complete", "runs": [run]}]}
         reply = {"report": {"status": "complete"}, "summary": summary, "published": {"analyst/listed": [1, 1]}}
         self.add(name, "night", at, {"name": "night"}, **reply)
@@ -83,7 +127,7 @@ class Story(unittest.TestCase):
         folder.mkdir(parents=True, exist_ok=True)
         with self.tables(version, **other_versions) as db:
             rows = db.execute(f"COPY ({sql}) TO '{folder}/rows.parquet'").fetchone()[0]
-        report = LEDGER | {"status": "complete", "version": version, "result_rows": rows}
+        report = figures() | {"status": "complete", "version": version, "result_rows": rows}
         (folder / "_report.json").write_text(json.dumps(report))
         return report
 
@@ -96,11 +140,15 @@ class Story(unittest.TestCase):
     def fail_with(self, name, outcome, code):
         self.requests[name].reply |= {"outcome": outcome, "exit": code, "report": {"status": "failed", "error": {}}}
 
+    def case(self):
+        return Case.of(History(self.folder, list(self.requests.values()), self.faults))
+
     def broken(self):
-        return set(Case.of(History(self.folder, list(self.requests.values()), self.faults)).violations())
+        return set(self.case().violations())
 
     def assertBreaks(self, promise):
-        self.assertIn(promise, self.broken())
+        check = next(check for check in CHECKS if check.__name__ == promise)
+        self.assertTrue(list(check(self.case())), promise)
         self.caught.add(promise)
 
     def test_the_story_as_told_is_good(self):
@@ -187,22 +235,126 @@ class Story(unittest.TestCase):
         self.assertBreaks("a_night_keeps_its_version_and_publishes_once")
 
     def test_too_many_rows(self):
-        self.requests["late"].reply["report"]["shuffled_rows"] = 150
+        self.shuffles("late", 150)
         self.assertEqual(set(), self.broken())
-        self.requests["late"].reply["report"]["shuffled_rows"] = 151
+        self.shuffles("late", 151)
         self.assertBreaks("shuffled_rows_stay_within_the_estimate")
 
     def test_too_many_rows_without_a_fault(self):
-        self.requests["early"].reply["report"]["shuffled_rows"] = 111
+        self.shuffles("early", 111)
         self.assertBreaks("shuffled_rows_stay_within_the_estimate")
 
+    def test_too_many_rows_for_the_figure_that_was_printed(self):
+        self.prints("late", FIRST.replace("100", "66"), JOINING)
+        self.assertBreaks("shuffled_rows_stay_within_the_estimate")
+
+    def test_too_many_rows_in_one_block_though_not_in_all(self):
+        self.compound("union")
+        self.shuffles("compound", 111, 2000)
+        self.assertBreaks("shuffled_rows_stay_within_the_estimate")
+
+    def test_compound_queries_as_told_are_good(self):
+        for query in workload.COMPOUND:
+            self.query(query, query, 2, at=70)
+        self.assertEqual(set(), self.broken())
+
     def test_an_estimate_printed_late(self):
-        self.requests["late"].reply["notes"] = " 10% shuffling\nEstimate: 100 rows\n"
+        self.prints("late", JOINING, FIRST)
         self.assertBreaks("the_estimate_comes_first")
 
-    def test_an_estimate_revised_afterwards(self):
-        self.requests["early"].reply["seen"] = [["shuffling", 60]]
+    def test_an_estimate_printed_during_the_join_with_no_progress_to_show_it(self):
+        self.prints("early", FIRST, after=4.5)
         self.assertBreaks("the_estimate_comes_first")
+
+    def test_a_second_estimate_printed_during_its_join(self):
+        self.compound("fed")
+        self.prints("compound", FIRST, JOINING)
+        self.requests["compound"].reply["printed"] += [(74.5, SECOND), (74.5, TOTAL)]
+        self.assertBreaks("the_estimate_comes_first")
+
+    def test_a_second_attempt_that_moves_rows_on_the_first_ones_estimate(self):
+        self.prints("late", FIRST, FAILOVER, JOINING)
+        self.assertBreaks("the_estimate_comes_first")
+
+    def test_a_status_that_joins_without_an_estimate(self):
+        self.sees("early", ("joining", None))
+        self.assertBreaks("the_estimate_comes_first")
+
+    def test_the_word_without_a_figure(self):
+        self.prints("late", "Could not estimate the rows.", "Estimate: unknown")
+        self.assertBreaks("the_estimate_that_is_told_is_the_one_that_binds")
+
+    def test_a_figure_that_comes_only_with_the_summary(self):
+        self.prints("late", "2 rows in 1.00 s, from version 2; shuffled 100 rows (estimate 100).")
+        self.assertBreaks("the_estimate_that_is_told_is_the_one_that_binds")
+
+    def test_another_figure_than_is_reported(self):
+        self.prints("late", FIRST.replace("100", "101"), JOINING)
+        self.assertBreaks("the_estimate_that_is_told_is_the_one_that_binds")
+
+    def test_the_last_attempts_figure_binds(self):
+        other = FIRST.replace("100", "50")
+        self.prints("late", other, JOINING, FAILOVER, FIRST, JOINING)
+        self.assertEqual(set(), self.broken())
+        self.prints("late", FIRST, JOINING, FAILOVER, other, JOINING)
+        self.assertBreaks("the_estimate_that_is_told_is_the_one_that_binds")
+
+    def test_blocks_that_are_not_each_printed_once_and_then_totalled(self):
+        for query in ("union", "fed", "lateral"):
+            self.compound(query)
+            for lines in (
+                [FIRST],
+                [FIRST, TOTAL],
+                [FIRST, SECOND],
+                [FIRST, TOTAL, SECOND],
+                [SECOND, FIRST, SECOND, TOTAL],
+                [FIRST, SECOND, TOTAL.replace("2,100", "2,000")],
+            ):
+                with self.subTest(query=query, lines=lines):
+                    self.prints("compound", *lines)
+                    self.assertBreaks("the_estimate_that_is_told_is_the_one_that_binds")
+
+    def test_an_estimate_revised_afterwards(self):
+        self.sees("early", ("shuffling", [60]))
+        self.assertBreaks("the_estimate_that_is_told_is_the_one_that_binds")
+
+    def test_a_status_may_gain_blocks_but_not_revise_them(self):
+        self.compound("fed")
+        self.sees("compound", ("surveying", None), ("joining", [100]), ("joining", [100, 2000]))
+        self.assertEqual(set(), self.broken())
+        self.sees("compound", ("joining", [60]), ("joining", [100, 2000]))
+        self.assertBreaks("the_estimate_that_is_told_is_the_one_that_binds")
+
+    def test_a_block_that_is_left_out_without_a_word(self):
+        self.compound("lateral").update(figures(workload.Outline(left_to_spark=("LEFT OUTER",))))
+        self.prints("compound", FIRST, JOINING)
+        self.assertBreaks("each_block_is_one_counted_round")
+
+    def test_reports_of_another_way_to_run(self):
+        inner = "INNER JOIN ON (a = b): a hint asks for one of Spark's joins"
+        for query, change in (
+            ("ranked", {"fallbacks": [inner]}),
+            ("ranked", {"left_out": ["the join of [t1, t2, t3]"]}),
+            ("ranked", {"shuffle_rounds": 2}),
+            ("unwatched", {"fallbacks": []}),
+            ("flagged", {"fallbacks": [inner]}),
+            ("union", {"shuffle_rounds": 2}),
+            ("union", {"estimated_rows": 2000}),
+            ("fed", {"shuffled_rows": 2000}),
+            ("fed", {"shuffled_rows": 100, "ledgers": figures()["ledgers"]}),
+        ):
+            with self.subTest(query=query, change=change):
+                self.compound(query).update(change)
+                self.assertBreaks("each_block_is_one_counted_round")
+
+    def test_a_block_whose_rows_were_not_counted(self):
+        self.shuffles("late", 0)
+        self.assertBreaks("each_block_is_one_counted_round")
+
+    def test_a_nights_query_that_was_left_to_spark(self):
+        file = self.folder / "results" / NIGHT_RESULT / "_report.json"
+        file.write_text(json.dumps(json.loads(file.read_text()) | figures(workload.Outline(0, 0, ("INNER",)))))
+        self.assertBreaks("each_block_is_one_counted_round")
 
     def test_a_refusal_without_cause(self):
         self.fail_with("early", "refused", 3)
@@ -226,6 +378,11 @@ class Story(unittest.TestCase):
 
     def test_a_command_that_fails_with_its_gateway(self):
         self.fail_by_losing(["m1:15002"])
+        self.assertBreaks("the_command_line_outlives_its_gateway")
+
+    def test_a_command_that_fails_with_its_gateways_disk(self):
+        self.fail_by_losing(["m1:15002"])
+        self.faults[-1].kind = "full_disk"
         self.assertBreaks("the_command_line_outlives_its_gateway")
 
     def test_a_load_called_failed_when_its_connection_broke(self):

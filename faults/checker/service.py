@@ -65,13 +65,13 @@ def losing_another_machine_than_its_gateway_fails_no_query(case):
 
 
 def the_command_line_outlives_its_gateway(case):
-    """A gateway whose disk is full is not lost: it fails the query, and says why."""
+    """A gateway whose disk is full counts as lost."""
     for query in case.history.of("query"):
         if "exit" in query.reply and not query.complete:
             faults = cluster_faults(case, query.began, query.ended)
             met = [fault for fault in faults if fault.healed >= query.began]
             single = all(fault.costs != "more" for fault in faults)
-            if single and [fault.costs for fault in met] == ["machine"] and met[0].kind != "full_disk":
+            if single and [fault.costs for fault in met] == ["machine"]:
                 yield f"{query} met only {met[0]}: {reason(query)}"
 
 

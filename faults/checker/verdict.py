@@ -3,6 +3,7 @@
 import collections
 import dataclasses
 
+import workload
 from checker import answers, estimates, loads, service
 from checker.oracle import Oracle
 from checker.versions import Versions
@@ -74,6 +75,13 @@ def print_coverage(histories):
     )
     ratios = [rows / estimate for history in histories for *_, rows, estimate in estimates.ledgers(history) if estimate]
     print(f"{alone} queries met the loss of one worker alone, and {spared} that of a coordinator other than their gateway")
+    compound = collections.Counter(
+        query.sent["name"]
+        for history in histories
+        for query, _ in estimates.reported_joins(history)
+        if query.sent["name"] in workload.COMPOUND
+    )
+    print("compound queries completed:", ", ".join(f"{compound[name]} {name}" for name in workload.COMPOUND))
     shared = sum(
         bool(run.get("shuffled_rows") and not run.get("physical_rows"))
         for history in histories

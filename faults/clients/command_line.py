@@ -3,8 +3,10 @@
 import json
 import os
 import subprocess
+import time
 
 import workload
+from clients.connect import in_background
 from history import HANG_SECONDS
 
 OUTCOMES = {0: "complete", 1: "failed", 2: "bad_input", 3: "refused", 4: "unknown"}
@@ -76,18 +78,25 @@ class CommandLine:
             text=True,
             env=os.environ | {"HYPERCUBE_JAVA_OPTIONS": "-Xmx512m -XX:TieredStopAtLevel=1 -XX:ParallelGCThreads=2"},
         )
+        output = in_background(process.stdout.read)
+        timed_lines = in_background(lambda: [(time.time(), line) for line in process.stderr])
+
+        def said():
+            return {"notes": "".join(line for _, line in timed_lines.result()), "printed": timed_lines.result()}
+
         try:
-            output, notes = process.communicate(timeout=limit_seconds)
+            process.wait(limit_seconds)
         except subprocess.TimeoutExpired:
             process.kill()
-            return {"outcome": "hung", "notes": process.communicate()[1]}
+            process.wait()
+            return {"outcome": "hung"} | said()
         finally:
             del self.running[request.id]
         if process.returncode < 0 and request.id in self._killed:
-            return {"outcome": "killed", "notes": notes}
+            return {"outcome": "killed"} | said()
         try:
-            printed = json.loads(output)
+            report = json.loads(output.result())
         except ValueError:
-            printed = None
+            report = None
         outcome = OUTCOMES.get(process.returncode, "failed")
-        return {"outcome": outcome, "exit": process.returncode, "report": printed, "notes": notes}
+        return {"outcome": outcome, "exit": process.returncode, "report": report} | said()

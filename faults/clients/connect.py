@@ -37,6 +37,10 @@ def call(spark, procedure, **arguments):
     return spark.sql(f"CALL {procedure}({', '.join(f'{name} => :{name}' for name in arguments)})", arguments).collect()
 
 
+def figures(estimate):
+    return {"rows": estimate["estimated_rows"], "blocks": [block["estimated_rows"] for block in estimate["blocks"]]}
+
+
 class Session(SparkSession):
     """The stock session, with a short patience.
 
@@ -153,7 +157,7 @@ class Connect:
                 status = call(spark, "status")[0]
                 if request.kind == "query" and status.state in ("queued", "running"):
                     request.phase = status.phase
-                    step = [status.phase, status.estimate and json.loads(status.estimate)["estimated_rows"]]
+                    step = [status.phase, status.estimate and figures(json.loads(status.estimate))]
                     if step not in seen[-1:]:
                         seen.append(step)
 

@@ -36,7 +36,7 @@ class Traffic:
     @contextlib.contextmanager
     def flowing(self):
         """Runs the clients during the block, and then lets them finish what they have sent."""
-        habits = [self._analyse] * ANALYSTS + [self._feed, self._script, self._run_night]
+        habits = [self._analyse] * ANALYSTS + [self._feed, self._script, self._run_night, self._compound]
 
         def repeat(habit, dice):
             while not self._stop.is_set():
@@ -54,7 +54,10 @@ class Traffic:
             client.result()
 
     def audit(self):
-        """Lists the versions, reads each of them whole, and fetches every result that the cluster was to keep."""
+        """Lists the versions, reads each of them whole, and fetches every result that the cluster was to keep.
+
+        It also asks each compound query once, so that even the shortest run holds what is printed about them.
+        """
         listing = self.connect.versions()
         if not listing.complete:
             return
@@ -64,6 +67,7 @@ class Traffic:
             versions = [entry["version"] for entry in listing.reply["report"]["versions"]]
             list(pool.map(lambda version: reader.query("contents", version), versions))
             list(pool.map(reader.fetch, stored))
+            list(pool.map(self.command_line.query, workload.COMPOUND))
 
     def _analyse(self, dice):
         if not self._query(self.connect, dice).complete:
@@ -87,10 +91,15 @@ class Traffic:
             self._query(self.command_line, dice)
         self._stop.wait(1)
 
+    def _compound(self, dice):
+        self._query(dice.choice((self.connect, self.command_line)), dice, workload.COMPOUND)
+        self._stop.wait(1)
+
     def _run_night(self, dice):
         name = f"night-{dice.getrandbits(32):08x}"
         queries = self.recorder.folder / "nights" / name
-        for place, query in enumerate(dice.sample(sorted(workload.QUERIES), 4) + sorted(workload.KIN)):
+        compound = random.Random(name).sample(sorted(workload.COMPOUND), 2)
+        for place, query in enumerate(dice.sample(sorted(workload.QUERIES), 4) + sorted(workload.KIN) + compound):
             (queries / f"analyst-{place % 2}").mkdir(parents=True, exist_ok=True)
             (queries / f"analyst-{place % 2}" / f"{query}.sql").write_text(workload.sql(query))
         deadline = time.time() + 2 * HANG_SECONDS
@@ -99,8 +108,8 @@ class Traffic:
             time.sleep(1)
         self._stop.wait(15)
 
-    def _query(self, client, dice):
-        name, workers = dice.choice(sorted(workload.QUERIES)), dice.choice(WORKERS)
+    def _query(self, client, dice, queries=workload.QUERIES):
+        name, workers = dice.choice(sorted(queries)), dice.choice(WORKERS)
         pinned, stored, which = dice.random() < 0.25, dice.random() < 0.2, dice.random()
         url = f"hdfs://hypercube/results/{self.batches.seed}-{dice.getrandbits(48):012x}" if stored else None
         return client.query(name, self._earlier(which)[1] if pinned else None, workers, url, self._memory(which))
