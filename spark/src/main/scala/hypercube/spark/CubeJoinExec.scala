@@ -44,7 +44,9 @@ final case class MaterializedExec(output: Seq[Attribute], @transient shared: Sha
 /** Plans the blocks, and takes note of the joins that are left. */
 private final class PlanCubeJoins(session: SparkSession) extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
-    case cube: CubeJoin => Seq(CubeJoinExec(cube.output, cube.block, cube.totals)(cube.fallback))
+    case cube: CubeJoin =>
+      Watches.current(session).foreach(_.planned(cube.block))
+      Seq(CubeJoinExec(cube.output, cube.block, cube.totals)(cube.fallback))
     case Materialized(output, shared) => Seq(MaterializedExec(output, shared))
     case join: Join =>
       if (!isAdapting(join)) Watches.current(session).foreach(_.leftToSpark(RecogniseBlocks.whyNot(join)))

@@ -6,11 +6,14 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.{Estimate, Report}
+import hypercube.spark.recognise.Block
 import hypercube.spark.round.{Audience, Progress}
 
 /** One query's progress and report. Any thread may read it, also after a failure and after closing. */
 final class Watch private[spark] (onEstimate: Consumer[Estimate], onClose: () => Unit) extends AutoCloseable {
   private var rounds = Vector.empty[Progress]
+  private val knownBlocks = mutable.WeakHashMap.empty[Block, Unit]
+  private var plannedBlocks = 0
   private var fallbacks = Vector.empty[String]
   private val exchangeRows = mutable.Map.empty[Int, Long]
   private var borrowed = Vector.empty[Progress]
@@ -42,7 +45,7 @@ final class Watch private[spark] (onEstimate: Consumer[Estimate], onClose: () =>
   private[spark] object audience extends Audience {
     override def follow(round: Progress): Unit = Watch.this.synchronized(rounds :+= round)
 
-    override def announce(): Unit = onEstimate.accept(estimate)
+    override def announce(): Unit = onEstimate.accept(estimateSoFar)
 
     override def borrow(round: Progress): Unit = Watch.this.synchronized {
       rounds :+= round
@@ -57,11 +60,24 @@ final class Watch private[spark] (onEstimate: Consumer[Estimate], onClose: () =>
     override def moved(otherRows: Long): Unit = Watch.this.synchronized(siftedRows += otherRows)
   }
 
+  /** Adaptive execution plans a block again after each stage, and it counts once. */
+  private[spark] def planned(block: Block): Unit = synchronized {
+    if (knownBlocks.put(block, ()).isEmpty) plannedBlocks += 1
+  }
+
   private[spark] def leftToSpark(join: String): Unit = synchronized { fallbacks = (fallbacks :+ join).distinct }
 
   private[spark] def exchanged(exchange: Int, rows: Long): Unit = synchronized(exchangeRows(exchange) = rows)
 
   private[spark] def hasJoin: Boolean = synchronized(rounds.nonEmpty || fallbacks.nonEmpty)
+
+  /** Says so if the query's plan has blocks that are still to be estimated. */
+  private def estimateSoFar: Estimate = {
+    val soFar = estimate
+    val later = "the query's other blocks of joins. Each is estimated before its own rows move."
+    if (soFar.blocks.size >= synchronized(plannedBlocks)) soFar
+    else new Estimate(soFar.blocks, soFar.fallbacks, java.util.List.of(later))
+  }
 
   private def estimate: Estimate = {
     val (followed, left) = synchronized((rounds, fallbacks))
