@@ -1,7 +1,8 @@
 """The promises about rows shuffled and their estimate.
 
 A query has one block of inner joins or several. Each block has an estimate of its own, which must be told before that
-block's rows move, and which binds that block. The query's estimate is their sum, and binds the query.
+block's rows move, and which binds that block. The query's estimate is their sum, and binds the query. Until it has
+all its blocks, it must say that it has not.
 """
 
 import collections
@@ -140,8 +141,9 @@ def the_estimate_that_is_told_is_the_one_that_binds(case):
         elif not case.history.faults_between(query.began, query.ended):
             for told in (told for _, told in query.reply.get("seen", []) if told):
                 so_far = collections.Counter(told["blocks"])
-                if not so_far or not so_far <= blocks or told["rows"] != sum(told["blocks"]):
-                    yield f"{query} announced {told['rows']} for the blocks {told['blocks']}, {reported}"
+                holds = so_far == blocks if told["whole"] else so_far and so_far < blocks
+                if not holds or told["rows"] != sum(told["blocks"]):
+                    yield f"{query} announced {told}, {reported}"
 
 
 def each_block_is_one_counted_round(case):

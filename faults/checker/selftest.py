@@ -93,12 +93,13 @@ class Story(unittest.TestCase):
         for ledger, rows in zip(report["ledgers"], block_rows):
             ledger["shuffled_rows"] = rows
 
-    def sees(self, name, *statuses):
+    def sees(self, name, *statuses, whole_at=1):
         """Makes it a stock client's query. Each status is a phase and the estimates of the blocks so far."""
         self.requests[name].client = "pyspark"
         self.requests[name].reply["printed"] = []
         self.requests[name].reply["seen"] = [
-            [phase, blocks and {"rows": sum(blocks), "blocks": blocks}] for phase, blocks in statuses
+            [phase, blocks and {"rows": sum(blocks), "blocks": blocks, "whole": len(blocks) >= whole_at}]
+            for phase, blocks in statuses
         ]
 
     def night(self, name, at, version=2):
@@ -320,9 +321,14 @@ class Story(unittest.TestCase):
 
     def test_a_status_may_gain_blocks_but_not_revise_them(self):
         self.compound("fed")
-        self.sees("compound", ("surveying", None), ("joining", [100]), ("joining", [100, 2000]))
+        self.sees("compound", ("surveying", None), ("joining", [100]), ("joining", [100, 2000]), whole_at=2)
         self.assertEqual(set(), self.broken())
-        self.sees("compound", ("joining", [60]), ("joining", [100, 2000]))
+        self.sees("compound", ("joining", [60]), ("joining", [100, 2000]), whole_at=2)
+        self.assertBreaks("the_estimate_that_is_told_is_the_one_that_binds")
+
+    def test_a_status_that_passes_one_block_off_as_the_whole(self):
+        self.compound("union")
+        self.sees("compound", ("joining", [100]), ("joining", [100, 2000]))
         self.assertBreaks("the_estimate_that_is_told_is_the_one_that_binds")
 
     def test_a_block_that_is_left_out_without_a_word(self):

@@ -38,7 +38,8 @@ def call(spark, procedure, **arguments):
 
 
 def figures(estimate):
-    return {"rows": estimate["estimated_rows"], "blocks": [block["estimated_rows"] for block in estimate["blocks"]]}
+    blocks = [block["estimated_rows"] for block in estimate["blocks"]]
+    return {"rows": estimate["estimated_rows"], "blocks": blocks, "whole": not estimate["left_out"]}
 
 
 class Session(SparkSession):
