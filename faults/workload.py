@@ -33,8 +33,8 @@ OUTLINES = {
     "fed": Outline(blocks=2, rounds=2),
     "unwatched": Outline(left_to_spark=("LEFT ANTI",)),
     "flagged": Outline(left_to_spark=("LEFT OUTER",)),
-    # Spark turns the correlation into an outer join, and joins its result back to the watchlist.
-    "lateral": Outline(blocks=2, left_to_spark=("LEFT OUTER",)),
+    # Spark turns the correlation into an outer join with the first block. A second joins that back to the watchlist.
+    "lateral": Outline(blocks=2, rounds=2, left_to_spark=("LEFT OUTER",)),
 }
 # Queries that differ only in a constant, which a night may join in one round.
 KIN = {
