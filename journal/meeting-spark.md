@@ -1,0 +1,86 @@
+# Where the join meets Spark's optimiser
+
+## The problem
+
+An audit from outside got wrong answers, with exit code 0, from four short queries, and failures from four more. None was in the
+routing or the kernel. Each came from something that we had assumed of Spark's plans, and that 200,000 fuzzed queries had never
+contradicted, because they ran in one process and had one shape. This file goes through the assumptions. Every test named here was
+seen to fail at `d5c2091`.
+
+## "Operators find their columns by name"
+
+A union, the root of a query and a writer find them by position. The rule dropped a repeated column, or added one that a condition
+needed, and the reader then took one column's bytes for another's. A block is now always replaced under a projection of the very
+columns that it had, and the rule asserts this for each node that it rewrites (`columns.sql`).
+
+## "What Spark calls the same expression is the same"
+
+`semanticEquals` sorts the terms of a sum, so `x + y + z` and `z + y + x` became one key, though their doubles differ. It sorts
+conjunctions too, which moves guards. The mistake had three siblings that the audit had not found: two filters, two hints for a scan,
+and two whole inputs (`sameResult`) were merged in the same way. `Equivalence` now also wants the operands in the same order, and is
+the only judge of sameness in the extension. The price is that `a + b` and `b + a` over integers are shipped as two columns.
+
+## "What Spark calls deterministic gives the same rows twice"
+
+It does not where the order of a shuffle decides: a LIMIT through ties, `row_number()`, `first()`, a sum of doubles. Spark copies
+such a part in three ways, and each gave us a wrong answer (`ArbitraryChoicesTest`, on four executors).
+
+| Spark copies | When | Old answer, where 100 is right |
+|---|---|--:|
+| A subquery | It infers a filter across an equality, or pushes one into a union | 0 |
+| A WITH | It inlines it for each reader, and prunes each copy differently | 0 to 95 |
+| The outer rows of a correlated subquery | It needs their distinct values, the domain | 0 |
+
+The audit had only the first. These ways out were thought through, and only the last was built:
+
+| Option | Why not |
+|---|---|
+| Make the block's inputs children of one plan, so that Spark reuses their exchanges | Reuse is luck: a top-N is no exchange, and copies that were pruned differently do not match |
+| Declare such subqueries non-deterministic, so that Spark never copies them | It would not push them down either. "Rings that start at the 100 riskiest accounts" would find every ring first |
+| Break ties by all the other columns | It does nothing for `first()` or floating sums, and copies that keep different columns break ties differently |
+| **Compute the part once, and store it** | |
+
+`ComputeOnce` replaces the copies by readers of one stored result. Copies of a subquery can be recognised afterwards, since they are
+still equal. The other two cannot, so `MarkUnrepeatable` marks them before the optimiser runs. Parts that `Repeatability` knows to
+be safe, such as counts, exact sums and ranks, are copied as before. A view or a DataFrame that is named twice is still computed
+twice, as SQL has it.
+
+## "An input that cannot be repeated may as well fail the query when it is lost"
+
+It was kept by `localCheckpoint`, so one lost executor failed any query with `row_number()` in an input. It is now stored on two
+executors (`ReplicatedRdd`). That ships the input once more, which `other_rows` counts. Spark's replicated cache was the first
+idea, but it names a block by its partition. A task that runs twice would leave two different blocks under one name, and the survey
+might read one and the map the other. Each attempt therefore stores under its own name. Losing both copies still fails the query.
+
+## "The logical plan shows how a block's output will be read"
+
+`ReadOutputOnce` guessed from the logical plan where Spark would read twice, and put a shuffle there. It ran too early to see the
+nested loops that LATERAL and NOT IN become, so those used up the slack. And under a LIMIT it shuffled rows that were already sorted.
+It is now a rule over the physical plan, and shuffles directly above the block, where order means nothing.
+
+That alone would not have mended the top-N, as we had first thought. With two projections between a LIMIT and its sort, Spark
+itself gathers the sorted partitions in any order. `KeepOrderUnderLimit` makes such a sort end in one partition, for `--pairwise` too.
+
+## "A block in a subquery stays in a subquery"
+
+Spark optimises a LATERAL by itself and then makes a join of it. The block inside became an input of the block outside, and, being a
+leaf, passed for a plain table, which `explain` may scan. Such a block is now opened again and joins the one around it, which also
+saves a round. One that has already been merged with its aggregate is named under `left_out`.
+
+## "The order of inner joins never matters"
+
+It does for errors. `JOIN kinds ... JOIN b ON b.id = CAST(a.ref AS BIGINT)` works in Spark because the first join removes the rows
+whose `ref` is no number. The cube computes every key before it joins anything (`guards.sql`).
+
+| Option | |
+|---|---|
+| Take a key that fails for NULL | Hides an error that the user should see, and silently drops rows |
+| End the block before every key that could fail | Two rounds for any key with a cast or a sum, though it hardly ever fails |
+| **Try, and step back if a row does fail** | No cost otherwise. The error comes in the survey, before any row has moved |
+
+Stepping back leaves the block's last join to Spark, with that reason among the fallbacks, and each of its sides is tried as a block
+again. So a triangle below the offending join stays in the cube. If the error is real, the user gets it from Spark.
+
+A condition between tables has the same trouble inside a cell, where rows have moved and there is no stepping back. `DeferredErrors`
+lets a partial tuple pass a condition that raises, and raises only if the tuple is finished. That replaced a special case in the
+planner, which had tested all conditions early whenever one could fail.
