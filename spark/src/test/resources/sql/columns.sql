@@ -42,3 +42,8 @@ SELECT a.id, b.id FROM g a JOIN g b ON a.y = b.y WHERE a.x + a.y + a.z > .6D AND
 SELECT a.id, b.id FROM (SELECT id, max(x + y + z) AS s FROM g GROUP BY id) a JOIN (SELECT id, max(z + y + x) AS s FROM g GROUP BY id) b ON a.s = b.s;
 --> 1 | 2
 --> 2 | 1
+
+-- Zeros of two signs are equal, but are not one constant.
+SELECT CAST(p AS STRING), CAST(q AS STRING) FROM (SELECT id, id * 0.0D AS p FROM g) a JOIN (SELECT id, id * -0.0D AS q FROM g) b ON a.id = b.id AND p = q;
+--> 0.0 | -0.0
+--> 0.0 | -0.0

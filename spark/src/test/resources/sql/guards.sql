@@ -39,3 +39,25 @@ SELECT count(*) FROM a JOIN k ON k.kind = a.kind JOIN b ON b.id = a.id + 10 AND 
 SELECT count(*) FROM a JOIN k ON k.kind = a.kind AND length(k.name) + a.id < (SELECT max(id) - 6 FROM b)
 JOIN b ON b.id = a.id + 10 AND b.amount % a.parts = 0;
 --> 2
+
+-- So it does within one join, and for a condition that is also a bound.
+SELECT count(*) FROM a JOIN b ON b.id = a.id + 10 AND b.id - a.parts < (SELECT max(id) FROM b) AND b.amount / a.parts > 1;
+--> 2
+
+-- Spark computes a column of an input only for the rows that find a partner.
+SELECT x.second FROM (SELECT kind, list[1] AS second FROM (SELECT kind, sequence(0, parts) AS list FROM a DISTRIBUTE BY id)) x
+JOIN k ON k.kind = x.kind AND k.name = 'num';
+--> 1
+--> 1
+--? rounds: 0
+--? left to Spark: 1
+
+-- A WITH that is computed once for all its readers is not computed for rows that none of them wants.
+WITH totals AS (SELECT kind, sum(CAST(ref AS DOUBLE)) AS total FROM a GROUP BY kind)
+SELECT x.total FROM totals x JOIN totals y ON x.total = y.total WHERE x.kind = 'n' AND y.kind = 'n';
+--> 21.0
+
+-- A test for null guards a filter also where the two read different expressions.
+SELECT a.id FROM (SELECT id, max(ref) AS ref FROM a GROUP BY id) a JOIN b ON b.id = a.id + 10
+WHERE try_to_number(ref, '99') IS NOT NULL AND CAST(ref AS INT) > 10;
+--> 1

@@ -74,3 +74,13 @@ CREATE TEMP VIEW guarded AS SELECT id % 3 AS tag, id % 3 AS x, id % 2 AS k FROM 
 -- The scan that serves two atoms never tests a condition of both on a row that neither one's guard lets through.
 SELECT count(*) FROM guarded a JOIN guarded b ON a.k = b.k WHERE a.tag % 2 = 1 AND 6 / a.x > 1 AND b.tag > 1 AND 6 / b.x > 1;
 --> 2
+
+-- A block in a subquery may read a WITH that is computed once.
+WITH least AS (SELECT * FROM e ORDER BY src LIMIT 2) SELECT src FROM least WHERE src IN (SELECT e.src FROM least JOIN e ON e.src = least.dst);
+--> 1
+--? left to Spark: 1
+
+-- An endless recursion is read only as far as each LIMIT asks.
+WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r)
+SELECT count(*) FROM (SELECT * FROM r LIMIT 3) x JOIN (SELECT * FROM r LIMIT 5) y USING (n);
+--> 3

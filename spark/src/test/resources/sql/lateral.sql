@@ -26,3 +26,9 @@ SELECT t.src, l.paths FROM t JOIN LATERAL (SELECT count(*) AS paths FROM t a JOI
 --> 1 | 3
 --> 2 | 3
 --? rounds: 2
+
+-- An input may hold a correlated subquery that needs the distinct values of that input.
+SELECT o.src FROM t o JOIN t b ON b.src = o.dst WHERE o.dst IN (SELECT max(dst) FROM t x WHERE x.amount >= o.amount);
+--> 2
+--> 3
+--? left to Spark: 2

@@ -7,7 +7,6 @@ import hypercube.spark.recognise.Repeatability.isRepeatable
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.catalyst.trees.TreePattern
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.Plans
 
@@ -18,11 +17,8 @@ import org.apache.spark.sql.hypercube.Plans
  * planned apart, where no exchange is reused, so two copies of a LIMIT through ties would keep different rows.
  */
 private final class ComputeOnce(session: SparkSession) extends Rule[LogicalPlan] {
-  override def apply(plan: LogicalPlan): LogicalPlan = shareFenced {
-    if (RecogniseBlocks.appliesTo(plan) && plan.containsPattern(TreePattern.JOIN))
-      shareSubqueries(shareDefinitions(plan))
-    else plan
-  }
+  override def apply(plan: LogicalPlan): LogicalPlan =
+    shareFenced(if (RecogniseBlocks.appliesTo(plan)) shareSubqueries(shareDefinitions(plan)) else plan)
 
   private def shareFenced(plan: LogicalPlan): LogicalPlan = {
     val shared = mutable.Map.empty[AnyRef, SharedSubplan]

@@ -9,7 +9,7 @@ import hypercube.spark.recognise.{CubeJoin, Materialized, Repeatability, SharedS
 import hypercube.spark.round.Round
 import org.apache.spark.sql.{Row, SparkSession, classic}
 import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.catalyst.plans.logical.{Command, Join, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{Command, Join, LogicalPlan, UnionLoop}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 import org.apache.spark.sql.execution.command.{ExecutedCommandExec, ExplainCommand, LeafRunnableCommand}
 import org.apache.spark.sql.hypercube.Plans
@@ -41,7 +41,7 @@ private object ExplainCube extends SparkStrategy {
     val fallbacks, leftOut = Seq.newBuilder[String]
     val visited = mutable.Set.empty[SharedSubplan]
     def visitApart(part: LogicalPlan): Unit = visit(Plans.resume(session, part).optimizedPlan)
-    def visit(plan: LogicalPlan): Unit = plan.collectWithSubqueries {
+    def visit(plan: LogicalPlan): Unit = plan match {
       case cube @ CubeJoin(_, block, _) =>
         val computed = block.sources.map(_.plan).filterNot(Repeatability.isPlain)
         computed.foreach(visitApart)
@@ -52,9 +52,17 @@ private object ExplainCube extends SparkStrategy {
           catch { case InputEvaluationException() => visitApart(cube.fallback) }
         }
       case Materialized(_, shared) => if (visited.add(shared)) visit(shared.optimised)
-      case join: Join => fallbacks += RecogniseBlocks.whyNot(join)
+      case loop: UnionLoop if hasJoin(loop.recursion) =>
+        visit(loop.anchor)
+        leftOut += "the joins of a recursion, since they run once for each of its steps"
+      case _ =>
+        for (join <- Some(plan).collect { case join: Join => join }) fallbacks += RecogniseBlocks.whyNot(join)
+        (plan.children ++ plan.subqueries).foreach(visit)
     }
     session.withActive(visit(optimised))
     new Estimate(blocks.result().asJava, fallbacks.result().distinct.asJava, leftOut.result().asJava)
   }
+
+  private def hasJoin(plan: LogicalPlan): Boolean =
+    plan.collectWithSubqueries { case _: Join | _: CubeJoin | _: Materialized => () }.nonEmpty
 }

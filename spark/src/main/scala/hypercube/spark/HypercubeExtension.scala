@@ -10,6 +10,7 @@ import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectPlanNormalizationRule(_ => MarkUnrepeatable)
+    extensions.injectOptimizerRule(_ => RemoveInliningMarks)
     extensions.injectPreCBORule(_ => ReopenBlocks)
     extensions.injectPreCBORule(session => new ComputeOnce(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => RecogniseBlocks)

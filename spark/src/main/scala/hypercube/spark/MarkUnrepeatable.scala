@@ -9,7 +9,8 @@ import org.apache.spark.sql.catalyst.expressions.codegen.CodegenFallback
 import org.apache.spark.sql.catalyst.optimizer.PullupCorrelatedPredicates
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, JOIN, OUTER_REFERENCE}
+import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, FILTER, OUTER_REFERENCE}
+import org.apache.spark.sql.hypercube.Plans.readsOuterRows
 import org.apache.spark.sql.types.{BooleanType, DataType}
 
 /**
@@ -20,16 +21,22 @@ private object MarkUnrepeatable extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (RecogniseBlocks.appliesTo(plan)) fenceOuterRows(keepFromInlining(plan)) else plan
 
-  /** Spark inlines a WITH at each place that reads it, unless it is not deterministic. */
+  /**
+   * Spark inlines a WITH at each place that reads it, unless it is not deterministic. In a correlated subquery it must
+   * inline it, so there a fence has to do.
+   */
   private def keepFromInlining(plan: LogicalPlan): LogicalPlan = {
     def references(part: LogicalPlan) = part.collectWithSubqueries { case use: CTERelationRef => use.cteId }
     lazy val uses = references(plan).groupMapReduce(identity)(_ => 1)(_ + _).withDefaultValue(0)
     lazy val definitions = plan.collectWithSubqueries { case cte: CTERelationDef => cte.id -> cte }.toMap
     def variesOnceInlined(cte: CTERelationDef): Boolean = !isRepeatable(cte.child) ||
       references(cte).filter(uses(_) == 1).flatMap(definitions.get).exists(variesOnceInlined)
-    plan.transformUpWithPruning(_.containsPattern(CTE) && plan.containsPattern(JOIN)) {
-      case cte: CTERelationDef if uses(cte.id) > 1 && cte.deterministic && variesOnceInlined(cte) =>
-        cte.copy(child = Filter(NondeterministicTrue(), cte.child))
+    def mark(cte: CTERelationDef, inCorrelatedSubquery: Boolean) =
+      if (uses(cte.id) < 2 || !variesOnceInlined(cte)) cte
+      else if (inCorrelatedSubquery) cte.copy(child = fenced(cte.child))
+      else cte.copy(child = Filter(NondeterministicTrue(), cte.child))
+    plan.transformUpWithSubqueriesAndPruning(_.containsPattern(CTE)) { case whole: WithCTE =>
+      whole.copy(cteDefs = whole.cteDefs.map(mark(_, readsOuterRows(whole))))
     }
   }
 
@@ -42,7 +49,7 @@ private object MarkUnrepeatable extends Rule[LogicalPlan] {
     else if (plan.collectFirstWithSubqueries { case node if needsDomain(node) => node }.isEmpty) plan
     else
       plan.transformUpWithSubqueries {
-        case node if node.isInstanceOf[CTERelationDef] || needsDomain(node) => node.mapChildren(fenced)
+        case node if node.isInstanceOf[CTERelationDef] || needsDomain(node) => fencedBelow(node)
       }
 
   private def needsDomain(node: LogicalPlan): Boolean = node.subqueries.exists(_.containsPattern(OUTER_REFERENCE)) && {
@@ -52,17 +59,20 @@ private object MarkUnrepeatable extends Rule[LogicalPlan] {
 
   private def fenced(plan: LogicalPlan): LogicalPlan = plan match {
     case _: OptimizationFence => plan
-    case _ if isRepeatableStep(plan) || dependsOnOutside(plan) =>
-      plan.mapChildren(fenced).transformExpressions { case inner: SubqueryExpression =>
-        inner.withNewPlan(fenced(inner.plan))
-      }
+    case _ if isRepeatableStep(plan) || readsOuterRows(plan) => fencedBelow(plan)
     case _ => OptimizationFence(plan)(new Object)
   }
 
-  /** An outer row or a recursion's last step, but not a WITH, which will have been inlined or shared in time. */
-  private def dependsOnOutside(plan: LogicalPlan): Boolean =
-    plan.exists(node =>
-      node.isInstanceOf[UnionLoopRef] || node.expressions.exists(_.exists(_.isInstanceOf[OuterReference])))
+  private def fencedBelow(node: LogicalPlan): LogicalPlan = node.mapChildren(fenced).transformExpressions {
+    case subquery: SubqueryExpression => subquery.withNewPlan(fenced(subquery.plan))
+  }
+}
+
+/** Once Spark has chosen what to inline, the mark would only keep the readers' filters out of the WITH. */
+private object RemoveInliningMarks extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUpWithPruning(_.containsPattern(FILTER)) {
+    case filter: Filter => filter.transformExpressions { case NondeterministicTrue() => Literal.TrueLiteral }
+  }
 }
 
 /** Always true. It tells Spark that the rows it filters are not deterministic. */

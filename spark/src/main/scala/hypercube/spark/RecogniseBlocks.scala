@@ -1,6 +1,6 @@
 package hypercube.spark
 
-import hypercube.spark.recognise.{BlockReader, CubeJoin, Joins, Totals}
+import hypercube.spark.recognise.{BlockReader, CubeJoin, Joins, Materialized, Totals}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -17,9 +17,18 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!appliesTo(plan)) plan
     else
-      plan.transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) { case node =>
-        recognise(node).fold(node)(keepingOutput(node, _))
-      }
+      Joins
+        .leavingFileReadersToSpark(plan)
+        .transformAllExpressions(readersOfSharedCtes)
+        .transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) { case node =>
+          recognise(node).fold(node)(keepingOutput(node, _))
+        }
+
+  /** A subquery has had its turn already, but could not then use a WITH that belongs to the query around it. */
+  private def readersOfSharedCtes: PartialFunction[Expression, Expression] = {
+    case subquery: SubqueryExpression if subquery.plan.collectWithSubqueries { case _: Materialized => () }.nonEmpty =>
+      subquery.withNewPlan(apply(subquery.plan))
+  }
 
   def whyNot(join: Join): String =
     if (Settings.isEnabled(conf)) Joins.leftToSpark(join) else s"${Joins.describe(join)}: pairwise joins were asked for"

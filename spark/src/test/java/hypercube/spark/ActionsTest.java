@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Observation;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
@@ -153,6 +154,23 @@ class ActionsTest {
         Outcome.of(spark, """
                 SELECT count(*) FROM names a JOIN range(3) b ON a.id = b.id
                 WHERE name IS NOT NULL AND shout(name) = 'ADA'""").assertAnswer(new Answer(List.of("1"))).assertOneRound();
+    }
+
+    @Test
+    void anObservedInputReportsItsMetrics() {
+        var observation = new Observation();
+        spark.range(100)
+                .observe(observation, expr("count(*) AS seen"))
+                .join(spark.range(10), "id")
+                .collectAsList();
+        assertEquals(Map.of("seen", 100L), observation.getAsJava());
+    }
+
+    @Test
+    void aRowThatIsJoinedStillKnowsItsFile() {
+        spark.range(3).write().parquet(folder + "/named");
+        var joined = spark.read().parquet(folder + "/named").join(spark.range(2), "id");
+        assertEquals(2, joined.where("input_file_name() LIKE '%parquet'").count());
     }
 
     private static Named<Function<Dataset<Row>, List<Row>>> action(

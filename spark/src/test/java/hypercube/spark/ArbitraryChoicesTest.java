@@ -74,6 +74,12 @@ class ArbitraryChoicesTest {
                         + " FROM (SELECT * FROM acc ORDER BY risk DESC LIMIT 100) o",
                 "WITH o AS (SELECT * FROM acc ORDER BY risk DESC LIMIT 100) SELECT count(pad), max(risk) FROM o"
                         + " WHERE EXISTS (SELECT 1 FROM range(3) r WHERE r.id - 3 < o.id HAVING count(*) = 3)",
+                "SELECT (WITH top AS (SELECT * FROM acc ORDER BY risk DESC LIMIT 100)"
+                        + " SELECT count(nullif(a.pad, '')) FROM top a JOIN top b USING (id)), 6",
+                "SELECT (WITH top AS (SELECT * FROM acc ORDER BY risk DESC LIMIT 100) SELECT count(nullif(a.pad, ''))"
+                        + " FROM top a JOIN top b USING (id) WHERE b.risk = r.id), r.id FROM range(6, 7) r",
+                "WITH top AS (SELECT * FROM acc ORDER BY risk DESC LIMIT 100) SELECT count(nullif(a.pad, '')), max(a.risk)"
+                        + " FROM top a, LATERAL (SELECT * FROM top b WHERE a.id = b.id)",
                 "WITH top AS (%s) SELECT count(*), max(risk) FROM top JOIN acc USING (id) WHERE id IN (SELECT id FROM top)",
                 "WITH top AS (SELECT a.id, b.risk FROM acc a JOIN acc b USING (id) ORDER BY b.risk DESC LIMIT 100)"
                         + " SELECT count(*), max(b.risk) FROM top a LEFT JOIN top b USING (id) WHERE b.risk + a.id > 0"

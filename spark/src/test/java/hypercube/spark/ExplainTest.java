@@ -38,9 +38,11 @@ class ExplainTest {
     @ValueSource(
             strings = {
                 "SELECT * FROM t JOIN LATERAL (SELECT count(*) AS n FROM t a JOIN t b ON b.src = a.dst) ON n > src",
+                "SELECT count(*) FROM t a JOIN t b ON b.src = a.dst UNION ALL (WITH RECURSIVE r(n) AS"
+                        + " (SELECT 3L UNION ALL SELECT dst FROM r JOIN t ON src = n WHERE n < 99) SELECT * FROM r)",
                 ", top AS (SELECT a.* FROM t a JOIN t b ON b.src = a.dst LIMIT 9) SELECT * FROM top x JOIN top y ON x.src < y.dst"
             })
-    void namesABlockThatAnotherFeeds(String query) {
+    void namesWhatMustWaitForOtherRows(String query) {
         var explained = Hypercube.explain(spark.sql(T + query));
 
         assertEquals(1, explained.blocks().size(), explained::text);

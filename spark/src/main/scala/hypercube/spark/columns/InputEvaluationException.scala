@@ -1,6 +1,7 @@
 package hypercube.spark.columns
 
 import org.apache.commons.lang3.exception.ExceptionUtils
+import org.apache.spark.SparkThrowable
 
 /**
  * A key or a filter has raised an error on a row of a block's input.
@@ -11,9 +12,13 @@ import org.apache.commons.lang3.exception.ExceptionUtils
 final class InputEvaluationException(error: Exception) extends RuntimeException(error.toString)
 
 object InputEvaluationException {
+  private val DataExceptionClass = "22"
 
-  /** Matches a failure that this has caused. */
-  def unapply(failure: Throwable): Boolean = ExceptionUtils.indexOfType(failure, classOf[InputEvaluationException]) >= 0
+  /** Matches a failure that this has caused, or a data exception in what Spark computes of an input. */
+  def unapply(failure: Throwable): Boolean = ExceptionUtils.getThrowables(failure).exists {
+    case spark: SparkThrowable => String.valueOf(spark.getSqlState).startsWith(DataExceptionClass)
+    case other => other.isInstanceOf[InputEvaluationException]
+  }
 
   private[columns] def marking[T](evaluate: => T): T =
     try evaluate

@@ -2,7 +2,8 @@ package hypercube.spark.recognise
 
 import scala.collection.mutable
 
-import org.apache.spark.sql.catalyst.expressions.{Attribute, ExprId, Expression, Literal}
+import hypercube.spark.columns.Words
+import org.apache.spark.sql.catalyst.expressions.{Attribute, ExprId, Expression, Literal, UnaryMinus}
 import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
 
 /**
@@ -24,9 +25,14 @@ private object Equivalence {
     one.deterministic && one.sameResult(other) && operands(one) == operands(other) &&
     values(one).corresponds(values(other))(_ eq _)
 
+  /** Spark's literals 0.0 and -0.0 are equal, yet hash differently. This spells the second so that no map confuses them. */
+  def unambiguous(constant: Literal): Expression =
+    if (!Words.areFloating(constant.dataType) || constant.toString != "-0.0") constant
+    else UnaryMinus(Literal.default(constant.dataType))
+
   private def operands(expression: Expression, name: ExprId => Any): Seq[Any] = expression.collect {
     case column: Attribute => name(column.exprId)
-    case constant: Literal => constant
+    case constant: Literal => constant.toString
     case operator => operator.nodeName -> operator.children.size
   }
 

@@ -4,7 +4,6 @@ import hypercube.core.query.Query
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.{ExistenceJoin, InnerLike}
 import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.catalyst.trees.TreePattern
 import org.apache.spark.sql.hypercube.Plans
 import org.apache.spark.sql.types.DateType
 
@@ -26,15 +25,19 @@ final case class Joins(
 
   def expand(expression: Expression): Expression = Joins.substitute(expression, aliases)
 
-  private def where(condition: Expression): Joins = {
-    val (plain, others) = Joins.conjuncts(condition).partition(part => Joins.isPlain(part) && !needsItsGuards(part))
-    copy(conditions = conditions ++ plain.flatMap(c => Joins.conjuncts(expand(c))), afterwards = afterwards ++ others)
-  }
+  private def where(condition: Expression): Joins = Joins.conjuncts(condition).foldLeft(this)(_.and(_))
 
-  /** A cell would test it on tuples that an earlier condition is to remove afterwards. Keys and bounds it cannot spare. */
-  private def needsItsGuards(condition: Expression): Boolean =
-    afterwards.nonEmpty && !Joins.cannotFail(expand(condition)) && Inequality.of(expand(condition)).isEmpty &&
-      !isKey(expand(condition))
+  /**
+   * A condition that can fail may rely on an earlier one as its guard. If that one is tested afterwards, so is this, and
+   * the cells use only its bounds. A key they cannot do without.
+   */
+  private def and(condition: Expression): Joins = {
+    lazy val parts = Joins.conjuncts(expand(condition))
+    if (!Joins.isPlain(condition)) copy(afterwards = afterwards :+ condition)
+    else if (afterwards.isEmpty || parts.forall(part => Joins.cannotFail(part) || isKey(part))) {
+      copy(conditions = conditions ++ parts)
+    } else copy(afterwards = afterwards :+ condition, alternatives = alternatives ++ parts.map(Seq(_)))
+  }
 
   private def isKey(condition: Expression): Boolean = condition match {
     case Equality(left, right) => readsOneInput(left) && readsOneInput(right)
@@ -47,15 +50,21 @@ final case class Joins(
 
 object Joins extends PredicateHelper {
 
-  /** A hint that asks for nothing. Spark's optimiser keeps it on its join, so it serves as a mark. */
   private val FailedEarly = JoinHint(Some(HintInfo()), None)
+  private val NamesItsFile = JoinHint(None, Some(HintInfo()))
+
+  /** Hints that ask for nothing, with what we mean by them. Spark's optimiser keeps a hint on its join. */
+  private val Marks = Map(
+    FailedEarly -> "a key or a filter raised an error on a row that an earlier join may remove",
+    NamesItsFile -> "the query asks which file a row came from, and a cell does not know"
+  )
 
   /** The block at `root`, if there is one that a round can run. */
   def blockAt(root: LogicalPlan): Option[Joins] = Option.when(startAt(root))(of(root)).filter(obstacle(root, _).isEmpty)
 
   /** Whether the plan is an inner join, or only filters and projections away from one. */
   private def startAt(plan: LogicalPlan): Boolean = plan match {
-    case join: Join => join.joinType.isInstanceOf[InnerLike] && !isHinted(join) && join.hint != FailedEarly
+    case join: Join => join.joinType.isInstanceOf[InnerLike] && !isHinted(join) && !Marks.contains(join.hint)
     case Filter(condition, child) => condition.deterministic && startAt(child)
     case Project(columns, child) => columns.forall(isPlain) && startAt(child)
     case _ => false
@@ -65,8 +74,12 @@ object Joins extends PredicateHelper {
     case _ if !startAt(plan) => Joins(Seq(plan), Nil, Nil, Map.empty)
     case Join(left, right, _, condition, _) =>
       val (l, r) = (of(left), of(right))
-      val both =
-        Joins(l.inputs ++ r.inputs, l.conditions ++ r.conditions, l.afterwards ++ r.afterwards, l.aliases ++ r.aliases)
+      val both = Joins(
+        l.inputs ++ r.inputs,
+        l.conditions ++ r.conditions,
+        l.afterwards ++ r.afterwards,
+        l.aliases ++ r.aliases,
+        l.alternatives ++ r.alternatives)
       condition.foldLeft(both)(_.where(_))
     case Filter(condition, child) => of(child).where(condition)
     case _ =>
@@ -96,12 +109,23 @@ object Joins extends PredicateHelper {
     case _ => plan.mapChildren(leavingLastToSpark)
   }
 
+  /** Leaves to Spark the joins below `input_file_name()` and its like, which ask the task what it is scanning. */
+  def leavingFileReadersToSpark(plan: LogicalPlan): LogicalPlan = plan.transformDown {
+    case reader if reader.expressions.exists(_.exists(asksForItsFile)) =>
+      reader.transformDown { case join: Join if startAt(join) => join.copy(hint = NamesItsFile) }
+  }
+
+  private def asksForItsFile(expression: Expression): Boolean = expression match {
+    case _: InputFileName | _: InputFileBlockStart | _: InputFileBlockLength => true
+    case _ => false
+  }
+
   /** Why the join is not in a round. */
   def leftToSpark(join: Join): String = {
     val reason =
       if (!join.joinType.isInstanceOf[InnerLike]) "only inner joins run in the cube"
       else if (isHinted(join)) "a hint asks for one of Spark's joins"
-      else if (join.hint == FailedEarly) "a key or a filter raised an error on a row that an earlier join may remove"
+      else if (Marks.contains(join.hint)) Marks(join.hint)
       else if (join.isStreaming) "it joins a stream"
       else obstacle(join, of(join)).getOrElse(Dependent)
     s"${describe(join)}: $reason"
@@ -111,7 +135,8 @@ object Joins extends PredicateHelper {
 
   private def obstacle(root: LogicalPlan, joins: Joins): Option[String] =
     if (joins.inputs.size > Query.MAX_ATOMS) Some(s"one round joins at most ${Query.MAX_ATOMS} tables")
-    else if (root.containsPattern(TreePattern.OUTER_REFERENCE) || !joins.inputs.forall(Plans.isSelfContained))
+    else if (joins.inputs.exists(Plans.isObserved)) Some("an input is observed, and its metrics would be lost")
+    else if (Plans.readsOuterRows(root) || !joins.inputs.forall(Plans.isSelfContained))
       Some(Dependent)
     else if (joins.inputs.map(_.outputSet.size).sum > AttributeSet(joins.inputs.flatMap(_.output)).size) {
       Some("Spark has given two inputs the same columns")
@@ -152,7 +177,10 @@ object Joins extends PredicateHelper {
     columns.collect { case alias: Alias => alias.exprId -> substitute(alias.child, below) }.toMap
 
   private[recognise] def substitute(expression: Expression, definitions: Map[ExprId, Expression]): Expression =
-    expression.transformUp { case attribute: Attribute => definitions.getOrElse(attribute.exprId, attribute) }
+    expression.transformUp {
+      case attribute: Attribute => definitions.getOrElse(attribute.exprId, attribute)
+      case constant: Literal => Equivalence.unambiguous(constant)
+    }
 
   private def isHinted(join: Join): Boolean = (join.hint.leftHint ++ join.hint.rightHint).exists(_.strategy.nonEmpty)
 }

@@ -43,6 +43,7 @@ object Repeatability {
       aggregate.groupingExpressions.forall(hasOneSpelling) && aggregate.aggregateExpressions.forall(ignoresOrder)
     case window: Window => window.windowExpressions.forall(ignoresOrder)
     case top: WindowGroupLimit => ignoresOrder(top.rankLikeFunction)
+    case loop: UnionLoop => loop.limit.isEmpty
     case _: Distinct | _: SetOperation => node.output.forall(hasOneSpelling)
     case _: Project | _: Filter | _: Union | _: Generate | _: Expand | _: Join | _: LateralJoin | _: Sort => true
     case _: RepartitionByExpression | _: SubqueryAlias | _: View | _: ResolvedHint => true

@@ -69,9 +69,10 @@ private final class SourceBuilder(val base: LogicalPlan) {
           Words.literal(high, column.dataType).filter(_ => high < Long.MaxValue).map(LessThanOrEqual(column, _))
       }
       // A test for null skips little, and stays only where it may be guarding another condition.
-      val tests = conditions.filterNot(_.isInstanceOf[IsNotNull])
-      val guarded = conditions.filter {
-        case IsNotNull(value) => tests.exists(_.exists(Equivalence.holds(_, value)))
+      val tests = conditions.reverse.dropWhile(_.isInstanceOf[IsNotNull]).reverse
+      val guarded = tests.filter {
+        case test @ IsNotNull(column: Attribute) =>
+          tests.exists(other => other != test && other.references.contains(column))
         case _ => true
       }
       (guarded ++ bounds).partition(Joins.cannotFail)

@@ -1,7 +1,7 @@
 package org.apache.spark.sql.hypercube
 
+import org.apache.spark.sql.catalyst.expressions.OuterReference
 import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.catalyst.trees.TreePattern
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.QueryExecution
 
@@ -13,17 +13,25 @@ object Plans {
     new QueryExecution(session, part, refreshPhaseEnabled = false)
   }
 
-  /** Whether the part can be resumed: it refers to no outer row, WITH or recursion that lies outside it. */
-  def isSelfContained(part: LogicalPlan): Boolean = !part.containsPattern(TreePattern.OUTER_REFERENCE) && {
-    val nodes = part.collectWithSubqueries { case node => node }
-    val defined = nodes.collect {
-      case loop: UnionLoop => loop.id
-      case definition: CTERelationDef => definition.id
+  /** Whether the part belongs to a correlated subquery, and refers to the row that the subquery is run for. */
+  def readsOuterRows(part: LogicalPlan): Boolean =
+    part.exists(_.expressions.exists(_.exists(_.isInstanceOf[OuterReference])))
+
+  /** Whether `Dataset.observe` collects metrics in the part. Spark looks for them only in the query's own plan. */
+  def isObserved(part: LogicalPlan): Boolean = part.exists(_.isInstanceOf[CollectMetrics])
+
+  /** Whether the part can be resumed: it has no tie to an outer row, a WITH, a recursion or an observer outside it. */
+  def isSelfContained(part: LogicalPlan): Boolean =
+    !readsOuterRows(part) && !isObserved(part) && !part.exists(_.isInstanceOf[DomainJoin]) && {
+      val nodes = part.collectWithSubqueries { case node => node }
+      val defined = nodes.collect {
+        case loop: UnionLoop => loop.id
+        case definition: CTERelationDef => definition.id
+      }
+      nodes.forall {
+        case reference: CTERelationRef => defined.contains(reference.cteId)
+        case step: UnionLoopRef => defined.contains(step.loopId)
+        case _ => true
+      }
     }
-    nodes.forall {
-      case reference: CTERelationRef => defined.contains(reference.cteId)
-      case step: UnionLoopRef => defined.contains(step.loopId)
-      case node => !node.isInstanceOf[DomainJoin]
-    }
-  }
 }
