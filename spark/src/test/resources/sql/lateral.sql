@@ -31,4 +31,4 @@ SELECT t.src, l.paths FROM t JOIN LATERAL (SELECT count(*) AS paths FROM t a JOI
 SELECT o.src FROM t o JOIN t b ON b.src = o.dst WHERE o.dst IN (SELECT max(dst) FROM t x WHERE x.amount >= o.amount);
 --> 2
 --> 3
---? left to Spark: 2
+--? left to Spark: 3

@@ -11,6 +11,7 @@ import org.apache.spark.sql.{Row, SparkSession, classic}
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.{Command, Join, LogicalPlan, UnionLoop}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
+import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.command.{ExecutedCommandExec, ExplainCommand, LeafRunnableCommand}
 import org.apache.spark.sql.hypercube.Plans
 
@@ -52,6 +53,8 @@ private object ExplainCube extends SparkStrategy {
           catch { case InputEvaluationException() => visitApart(cube.fallback) }
         }
       case Materialized(_, shared) => if (visited.add(shared)) visit(shared.optimised)
+      case InMemoryRelation(_, cache, _) if !cache.isCachedColumnBuffersLoaded && hasJoin(cache.logicalPlan) =>
+        leftOut += "the joins of a cached table that has yet to be filled"
       case loop: UnionLoop if hasJoin(loop.recursion) =>
         visit(loop.anchor)
         leftOut += "the joins of a recursion, since they run once for each of its steps"

@@ -1,7 +1,9 @@
 package hypercube.spark
 
+import scala.collection.mutable
 import scala.util.Try
 
+import hypercube.spark.recognise.Equivalence
 import hypercube.spark.recognise.Repeatability.{isRepeatable, isRepeatableStep}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -9,17 +11,50 @@ import org.apache.spark.sql.catalyst.expressions.codegen.CodegenFallback
 import org.apache.spark.sql.catalyst.optimizer.PullupCorrelatedPredicates
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, FILTER, OUTER_REFERENCE}
+import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, FILTER, INNER_LIKE_JOIN, OUTER_REFERENCE}
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.Plans
 import org.apache.spark.sql.hypercube.Plans.readsOuterRows
-import org.apache.spark.sql.types.{BooleanType, DataType}
+import org.apache.spark.sql.types.{BooleanType, DataType, ObjectType}
 
 /**
  * Marks the unrepeatable parts of a query that Spark's optimiser is about to copy. It would go on to prune each copy
- * differently, and [[ComputeOnce]] could then no longer tell that they were one.
+ * differently, and [[ComputeOnce]] could then no longer tell that they were one. What is cached is left alone,
+ * since Spark would not know it again.
  */
-private object MarkUnrepeatable extends Rule[LogicalPlan] {
+private final class MarkUnrepeatable(session: SparkSession) extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    if (RecogniseBlocks.appliesTo(plan)) fenceOuterRows(keepFromInlining(plan)) else plan
+    if (RecogniseBlocks.appliesTo(plan)) fenceOuterRows(keepFromInlining(nameTwins(plan))) else plan
+
+  /**
+   * A view or a DataFrame that is used twice is already two copies. Over Spark's own joins they mostly agree, but a
+   * block gives its rows in another order each time. So each unrepeatable step above a join becomes one WITH.
+   */
+  private def nameTwins(plan: LogicalPlan): LogicalPlan = {
+    val copies = plan
+      .collectWithSubqueries { case step if isShareableChoice(step) => step }
+      .groupMapReduce(Equivalence.key)(_ => 1)(_ + _)
+    val definitions = mutable.LinkedHashMap.empty[Any, CTERelationDef]
+    def named(part: LogicalPlan): LogicalPlan =
+      if (Plans.isCached(session, part)) part
+      else if (!isShareableChoice(part) || copies(Equivalence.key(part)) == 1) mapBelow(part)(named)
+      else {
+        val key = Equivalence.key(part)
+        if (!definitions.contains(key)) definitions(key) = CTERelationDef(mapBelow(part)(named))
+        CTERelationRef(definitions(key).id, _resolved = true, part.output, isStreaming = false)
+      }
+    if (copies.values.forall(_ == 1)) plan
+    else if (plan.isInstanceOf[Command]) plan.mapChildren(nameTwins)
+    else Some(named(plan)).filter(_ => definitions.nonEmpty).fold(plan)(WithCTE(_, definitions.values.toSeq))
+  }
+
+  /** A user's function that is called in two places draws twice, and a JVM object cannot be stored. */
+  private def isShareableChoice(step: LogicalPlan): Boolean =
+    step.containsPattern(INNER_LIKE_JOIN) && !isRepeatableStep(step) && Plans.isSelfContained(step) &&
+      !step.output.exists(_.dataType.isInstanceOf[ObjectType]) && !step.exists(_.expressions.exists(_.exists {
+        case call: UserDefinedExpression => !call.deterministic
+        case _ => false
+      }))
 
   /**
    * Spark inlines a WITH at each place that reads it, unless it is not deterministic. In a correlated subquery it must
@@ -49,7 +84,7 @@ private object MarkUnrepeatable extends Rule[LogicalPlan] {
     else if (plan.collectFirstWithSubqueries { case node if needsDomain(node) => node }.isEmpty) plan
     else
       plan.transformUpWithSubqueries {
-        case node if node.isInstanceOf[CTERelationDef] || needsDomain(node) => fencedBelow(node)
+        case node if node.isInstanceOf[CTERelationDef] || needsDomain(node) => mapBelow(node)(fenced)
       }
 
   private def needsDomain(node: LogicalPlan): Boolean = node.subqueries.exists(_.containsPattern(OUTER_REFERENCE)) && {
@@ -58,14 +93,15 @@ private object MarkUnrepeatable extends Rule[LogicalPlan] {
   }
 
   private def fenced(plan: LogicalPlan): LogicalPlan = plan match {
-    case _: OptimizationFence => plan
-    case _ if isRepeatableStep(plan) || readsOuterRows(plan) => fencedBelow(plan)
+    case _ if plan.isInstanceOf[OptimizationFence] || Plans.isCached(session, plan) => plan
+    case _ if isRepeatableStep(plan) || readsOuterRows(plan) => mapBelow(plan)(fenced)
     case _ => OptimizationFence(plan)(new Object)
   }
 
-  private def fencedBelow(node: LogicalPlan): LogicalPlan = node.mapChildren(fenced).transformExpressions {
-    case subquery: SubqueryExpression => subquery.withNewPlan(fenced(subquery.plan))
-  }
+  private def mapBelow(node: LogicalPlan)(change: LogicalPlan => LogicalPlan): LogicalPlan =
+    node.mapChildren(change).transformExpressions { case subquery: SubqueryExpression =>
+      subquery.withNewPlan(change(subquery.plan))
+    }
 }
 
 /** Once Spark has chosen what to inline, the mark would only keep the readers' filters out of the WITH. */

@@ -68,7 +68,9 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
       subtotals: Option[Subtotals]): LogicalPlan = {
     val wanted = (root.output.filter(needed.contains) ++ joins.afterwards.flatMap(_.references)).distinctBy(_.exprId)
     val columns = wanted.map { column =>
-      joins.aliases.get(column.exprId).fold[NamedExpression](column)(Alias(_, column.name)(column.exprId))
+      joins.aliases
+        .get(column.exprId)
+        .fold[NamedExpression](column)(Alias(_, column.name)(column.exprId, column.qualifier, Some(column.metadata)))
     }
     val used = AttributeSet(columns.flatMap(_.references))
     val output = joins.inputs.flatMap(_.output).filter(used.contains).distinctBy(_.exprId)

@@ -157,7 +157,7 @@ class ActionsTest {
     }
 
     @Test
-    void anObservedInputReportsItsMetrics() {
+    void anObservedInputReportsItsMetrics() throws InterruptedException {
         var observation = new Observation();
         spark.range(100)
                 .observe(observation, expr("count(*) AS seen"))

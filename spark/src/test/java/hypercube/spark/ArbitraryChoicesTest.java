@@ -104,6 +104,31 @@ class ArbitraryChoicesTest {
         assertEquals(expected.sorted(), Answer.of(spark.read().parquet(out)).sorted());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"monotonically_increasing_id()", "rand(1)"})
+    void aDataFrameThatIsUsedTwiceNumbersABlocksRowsOnce(String number) {
+        var numbered = spark.sql(
+                "SELECT a.id, b.pad, %s AS n FROM acc a JOIN acc b ON b.id = a.id * 7 %% 200000".formatted(number));
+        var pairs = numbered.as("p").join(numbered.as("q"), "n").where("p.id = q.id AND p.pad <> ''");
+        assertEquals(200_000, pairs.count());
+        pairs.select("n").write().parquet(folder + "/" + number.length());
+        assertEquals(
+                200_000, spark.read().parquet(folder + "/" + number.length()).count());
+    }
+
+    @Test
+    void aCachedChoiceIsReadFromTheCache() {
+        var some = spark.sql("SELECT id + 1 AS id FROM (SELECT a.id FROM acc a JOIN acc b USING (id) LIMIT 100)")
+                .cache();
+        try {
+            assertEquals(
+                    Answer.of(some).sorted(),
+                    Answer.of(some.as("p").join(some.as("q"), "id")).sorted());
+        } finally {
+            some.unpersist();
+        }
+    }
+
     /** Whichever row of a risk gets a number, that number meets exactly one row of the other table. */
     @Test
     void anInputThatCannotBeComputedAgainOutlivesAnExecutor() {

@@ -13,17 +13,18 @@ import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
  * conjunction, which decides how doubles round, whether integers overflow, and which condition guards which. So the
  * operands must also come in the same order.
  */
-private object Equivalence {
+private[spark] object Equivalence {
 
   /** Equal for expressions that compute the same from the same columns. */
   def key(expression: Expression): Any = expression.canonicalized -> operands(expression, identity)
 
   def holds(one: Expression, other: Expression): Boolean = key(one) == key(other)
 
-  /** Spark also calls plans the same that draw their own random values, or whose VALUES differ by the sign of a zero. */
-  def holds(one: LogicalPlan, other: LogicalPlan): Boolean = (one eq other) ||
-    one.deterministic && one.sameResult(other) && operands(one) == operands(other) &&
-    values(one).corresponds(values(other))(_ eq _)
+  /** Equal for plans that compute the same, but for any random values that they draw. */
+  def key(plan: LogicalPlan): Any = plan.canonicalized -> operands(plan)
+
+  def holds(one: LogicalPlan, other: LogicalPlan): Boolean =
+    (one eq other) || one.deterministic && key(one) == key(other)
 
   /** Spark's literals 0.0 and -0.0 are equal, yet hash differently. This spells the second so that no map confuses them. */
   def unambiguous(constant: Literal): Expression =
@@ -36,13 +37,23 @@ private object Equivalence {
     case operator => operator.nodeName -> operator.children.size
   }
 
-  /** Each copy of a plan has columns of its own, so they are named by where they first appear. */
+  /**
+   * Each copy of a plan has columns of its own, so they are named by where they first appear. VALUES must be the very same
+   * rows, since Spark's equality of rows overlooks the sign of a zero.
+   */
   private def operands(plan: LogicalPlan): Seq[Any] = {
     val places = mutable.Map.empty[ExprId, Int]
     plan.collectWithSubqueries { case node => node }.reverse.flatMap { node =>
-      (node.output ++ node.expressions).map(operands(_, places.getOrElseUpdate(_, places.size)))
+      (node.output ++ node.expressions).map(operands(_, places.getOrElseUpdate(_, places.size))) ++
+        Some(node).collect { case local: LocalRelation => new IdentityKey(local.data) }
     }
   }
 
-  private def values(plan: LogicalPlan) = plan.collectWithSubqueries { case local: LocalRelation => local.data }
+  private final class IdentityKey(val value: AnyRef) {
+    override def hashCode: Int = System.identityHashCode(value)
+
+    override def equals(other: Any): Boolean = PartialFunction.cond(other) { case key: IdentityKey =>
+      key.value eq value
+    }
+  }
 }

@@ -29,7 +29,7 @@ object Repeatability {
   /** Whether computing it moves no row, and gives the same rows in the same order every time. */
   def isPlain(plan: LogicalPlan): Boolean = isRepeatable(plan) && !plan.exists {
     case node if node.expressions.exists(SubqueryExpression.hasSubquery) => true
-    case _: Project | _: Filter | _: Union | _: Generate | _: Expand => false
+    case _: Project | _: Filter | _: Union | _: Generate | _: Expand | _: SubqueryAlias | _: View => false
     case _: CubeJoin | _: Materialized => true
     case cached: InMemoryRelation => !isPlain(cached.cacheBuilder.logicalPlan)
     case node => node.children.nonEmpty

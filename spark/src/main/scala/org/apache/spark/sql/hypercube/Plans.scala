@@ -4,6 +4,7 @@ import org.apache.spark.sql.catalyst.expressions.OuterReference
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.QueryExecution
+import org.apache.spark.sql.execution.columnar.InMemoryRelation
 
 object Plans {
 
@@ -16,6 +17,12 @@ object Plans {
   /** Whether the part belongs to a correlated subquery, and refers to the row that the subquery is run for. */
   def readsOuterRows(part: LogicalPlan): Boolean =
     part.exists(_.expressions.exists(_.exists(_.isInstanceOf[OuterReference])))
+
+  /** Whether Spark will read the whole of this part from its cache. */
+  def isCached(session: SparkSession, part: LogicalPlan): Boolean = {
+    val cache = session.sharedState.cacheManager
+    !cache.isEmpty && cache.useCachedData(part).isInstanceOf[InMemoryRelation]
+  }
 
   /** Whether `Dataset.observe` collects metrics in the part. Spark looks for them only in the query's own plan. */
   def isObserved(part: LogicalPlan): Boolean = part.exists(_.isInstanceOf[CollectMetrics])
