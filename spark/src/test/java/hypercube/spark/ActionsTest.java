@@ -146,6 +146,19 @@ class ActionsTest {
     }
 
     @Test
+    void randomSplitsOfAJoinThatIsComputedOnceGiveEveryRowOnce() {
+        spark.conf().set("spark.hypercube.slices", 16);
+        var rows = spark.sql("""
+                WITH w AS (SELECT a.id FROM range(%d) a JOIN (SELECT id FROM range(100000) LIMIT 99999) b ON a.id = b.id)
+                SELECT id FROM w WHERE id >= (SELECT min(id) FROM w)""".formatted(ROWS));
+        var found = Stream.of(rows.randomSplit(new double[] {1, 1}, 7))
+                .flatMap(part -> part.collectAsList().stream())
+                .map(row -> row.getLong(0))
+                .sorted();
+        assertTrue(EXPECTED.equals(found.toList()));
+    }
+
+    @Test
     void aFunctionIsNotCalledOnTheNullsThatAFilterKeepsFromIt() {
         spark.udf().register("shout", udf((UDF1<String, String>) String::toUpperCase, DataTypes.StringType));
         spark.sql("SELECT id, if(id = 1, 'ada', NULL) AS name FROM range(3)")
