@@ -101,3 +101,10 @@ SELECT name FROM named WHERE id IN (SELECT src FROM mutual) OR id IS NULL;
 --> nobody
 --? left to Spark: 1
 --? plan: existence
+
+-- An input is optimised a second time, and its EXISTS keeps the columns that it compares.
+SELECT a.src FROM e a JOIN e b ON b.src = a.dst AND b.dst = a.src
+WHERE EXISTS (SELECT 1 FROM (SELECT src, max(dst) AS last FROM e GROUP BY GROUPING SETS ((src), (src, dst))) g
+              WHERE g.src = a.src AND g.last <> a.dst);
+--> 2
+--? left to Spark: 1

@@ -1,6 +1,6 @@
 package org.apache.spark.sql.hypercube
 
-import org.apache.spark.sql.catalyst.expressions.OuterReference
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Exists, OuterReference}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.QueryExecution
@@ -10,9 +10,22 @@ object Plans {
 
   /** Hands a part of an analysed query back to Spark, to be optimised and planned by itself. */
   def resume(session: SparkSession, part: LogicalPlan): QueryExecution = {
-    part.setAnalyzed()
-    new QueryExecution(session, part, refreshPhaseEnabled = false)
+    val aligned = withAlignedExists(part)
+    aligned.setAnalyzed()
+    new QueryExecution(session, aligned, refreshPhaseEnabled = false)
   }
+
+  /**
+   * Spark keeps only those columns of an EXISTS that equal a column of its join condition in every detail. A first
+   * optimisation may change details such as the qualifier, and the second would then drop a column that is needed.
+   */
+  private def withAlignedExists(part: LogicalPlan): LogicalPlan =
+    part.transformAllExpressions { case exists: Exists =>
+      val current = AttributeMap(exists.plan.output.map(column => column -> column))
+      exists.copy(joinCond = exists.joinCond.map(_.transform { case column: Attribute =>
+        current.getOrElse(column, column)
+      }))
+    }
 
   /** Whether the part belongs to a correlated subquery, and refers to the row that the subquery is run for. */
   def readsOuterRows(part: LogicalPlan): Boolean =
