@@ -108,3 +108,12 @@ WHERE EXISTS (SELECT 1 FROM (SELECT src, max(dst) AS last FROM e GROUP BY GROUPI
               WHERE g.src = a.src AND g.last <> a.dst);
 --> 2
 --? left to Spark: 1
+
+-- Spark expects no rows from an OFFSET, which must not make it drop the LIMIT above.
+SELECT count(*) FROM (
+  SELECT 1 FROM range(5) small
+  FULL JOIN (SELECT id FROM range(3000000) WHERE id % 7 > 0 ORDER BY hash(id) LIMIT 24 OFFSET 2) slow ON slow.id = small.id
+  LIMIT 7);
+--> 7
+--? left to Spark: 1
+--? rounds: 0
