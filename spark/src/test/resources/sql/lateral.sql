@@ -32,3 +32,16 @@ SELECT o.src FROM t o JOIN t b ON b.src = o.dst WHERE o.dst IN (SELECT max(dst) 
 --> 2
 --> 3
 --? left to Spark: 3
+
+-- A LIMIT counts the rows that match the outer row, also where the equality is with an expression.
+SELECT t.src, l.dst FROM t JOIN LATERAL (SELECT u.dst FROM t u WHERE u.amount = t.src * 100 ORDER BY u.dst LIMIT 1) l;
+--> 1 | 2
+--> 2 | 3
+--> 3 | 1
+--? rounds: 2
+
+-- And where two columns must equal one.
+SELECT t.src, l.n FROM t JOIN LATERAL (
+  SELECT n FROM VALUES (1, 2, 10), (2, 1, 20), (1, 1, 30) AS v(p, q, n) WHERE p = t.src AND q = t.src ORDER BY n LIMIT 1) l;
+--> 1 | 30
+--? rounds: 2

@@ -9,6 +9,7 @@ import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 /** Installs the join: `spark.sql.extensions=hypercube.spark.HypercubeExtension`. */
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectPlanNormalizationRule(_ => KeepCorrelationUnderLimit)
     extensions.injectPlanNormalizationRule(session => new MarkUnrepeatable(session.asInstanceOf[SparkSession]))
     extensions.injectOptimizerRule(_ => RemoveInliningMarks)
     extensions.injectPreCBORule(_ => ReopenBlocks)

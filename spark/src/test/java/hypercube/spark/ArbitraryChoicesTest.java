@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -37,16 +36,7 @@ class ArbitraryChoicesTest {
 
     @BeforeAll
     static void startExecutors() throws IOException {
-        Files.createDirectories(Path.of(System.getenv("SPARK_HOME"), "jars"));
-        spark = LocalSpark.start(
-                "local-cluster[4,2,1024]",
-                Map.of(
-                        "spark.executor.extraClassPath",
-                        System.getProperty("java.class.path"),
-                        "spark.scheduler.minRegisteredResourcesRatio",
-                        1,
-                        "spark.cores.max",
-                        8));
+        spark = LocalSpark.cluster(4, 2, 1024, Map.of());
         spark.conf().set("spark.sql.adaptive.coalescePartitions.enabled", false);
         var accounts = folder.resolve("acc").toString();
         spark.sql("SELECT id, pmod(hash(id), 7) AS risk, 'p' || id AS pad FROM range(0, 200000, 1, 16)")
@@ -127,6 +117,12 @@ class ArbitraryChoicesTest {
         } finally {
             some.unpersist();
         }
+    }
+
+    @Test
+    void aCorrelatedLimitFollowsASortByAColumnThatItDoesNotGive() {
+        Outcome.of(spark, """
+                SELECT min((SELECT amount FROM w WHERE w.src > r.id ORDER BY w.id DESC LIMIT 1)) FROM range(40) r""").assertAnswer(new Answer(List.of("4999")));
     }
 
     /** Whichever row of a risk gets a number, that number meets exactly one row of the other table. */

@@ -52,7 +52,7 @@ record Subqueries(Relations relations) {
 
     private Syntax number(Syntax correlation) {
         var dice = relations.dice();
-        if (dice.chance(0.25)) return Syntax.of("($)", first("tag", 1, correlation));
+        if (dice.chance(0.4)) return Syntax.of("($)", first("tag", 1, correlation));
         var aggregate = dice.pick("min(u0.tag)", "max(u0.tag) - 4", "count(*) % 7", "sum(u0.tag) % 7");
         return Syntax.of("(SELECT $ $$)", aggregate, from(), correlation);
     }
@@ -77,7 +77,9 @@ record Subqueries(Relations relations) {
     }
 
     private Syntax correlation(String outer) {
-        var condition = relations.dice().pick("Q.a = P.b", "Q.id = P.id", "Q.x < P.x", "Q.a = P.a AND Q.id <> P.id");
+        var condition = relations
+                .dice()
+                .pick("Q.a = P.b", "Q.id = P.id", "Q.tag = P.tag + 1", "Q.x < P.x", "Q.a = P.a AND Q.id <> P.id");
         return optional(" AND " + bind(condition, outer, "u0"));
     }
 }
