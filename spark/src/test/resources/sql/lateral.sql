@@ -45,3 +45,15 @@ SELECT t.src, l.n FROM t JOIN LATERAL (
   SELECT n FROM VALUES (1, 2, 10), (2, 1, 20), (1, 1, 30) AS v(p, q, n) WHERE p = t.src AND q = t.src ORDER BY n LIMIT 1) l;
 --> 1 | 30
 --? rounds: 2
+
+-- A subquery that Spark turns into a join does not come between a LIMIT and its sort.
+SELECT src, (SELECT max(amount) FROM t b WHERE b.src = x.src), dst IN (SELECT src FROM t)
+FROM (SELECT p.* FROM t p JOIN t q ON p.dst = q.src ORDER BY p.amount DESC LIMIT 1) x;
+--> 3 | 300 | true
+--? left to Spark: 2
+
+-- Outer rows that are computed once for a correlated subquery are computed without their unread columns.
+SELECT src, (SELECT max(b.src) FROM t b WHERE b.src <= x.src)
+FROM (SELECT src, CAST('no' || src AS INT) AS bad, row_number() OVER (ORDER BY src) AS n FROM t) x WHERE n < 2;
+--> 1 | 1
+--? left to Spark: 1

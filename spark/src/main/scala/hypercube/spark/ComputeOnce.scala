@@ -1,5 +1,6 @@
 package hypercube.spark
 
+import scala.annotation.tailrec
 import scala.collection.mutable
 
 import hypercube.spark.recognise.{Materialized, SharedSubplan}
@@ -18,27 +19,33 @@ import org.apache.spark.sql.hypercube.Plans
  */
 private final class ComputeOnce(session: SparkSession) extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    shareFenced(if (RecogniseBlocks.appliesTo(plan)) shareSubqueries(shareDefinitions(plan)) else plan)
+    shareFenced(if (RecogniseBlocks.appliesTo(plan)) share(plan) else plan)
 
   private def shareFenced(plan: LogicalPlan): LogicalPlan = {
     val shared = mutable.Map.empty[AnyRef, SharedSubplan]
     plan.transformUp {
-      case fence @ OptimizationFence(part) if Plans.isSelfContained(part) =>
+      case fence @ OptimizationFence(part, _) if Plans.isSelfContained(part) =>
         Materialized(part.output, shared.getOrElseUpdate(fence.identity, new SharedSubplan(session, part)))
-      case OptimizationFence(part) => part
+      case OptimizationFence(part, _) => part
     }
   }
 
-  /** Any WITH that Spark has not inlined by now is read several times, and is not repeatable. */
-  private def shareDefinitions(plan: LogicalPlan): LogicalPlan = plan.transformDown {
-    case whole @ WithCTE(_, definitions) =>
-      definitions.find(definition => Plans.isSelfContained(definition.child)).fold[LogicalPlan](whole) { definition =>
-        val shared = new SharedSubplan(session, definition.child)
-        val others = definitions.filterNot(_ eq definition)
-        shareDefinitions((if (others.isEmpty) whole.plan else whole.copy(cteDefs = others)).transformUpWithSubqueries {
-          case reference: CTERelationRef if reference.cteId == definition.id => Materialized(reference.output, shared)
+  /**
+   * Any WITH that Spark has not inlined by now is read several times, and is not repeatable. It may hold a copy of a
+   * subquery, and a subquery may read it, so the two kinds are shared by turns.
+   */
+  @tailrec private def share(written: LogicalPlan): LogicalPlan = {
+    val plan = shareSubqueries(written)
+    plan.collectFirst { case cte: CTERelationDef if Plans.isSelfContained(cte.child) => cte } match {
+      case None => plan
+      case Some(cte) =>
+        val shared = new SharedSubplan(session, cte.child)
+        share(plan.transformUpWithSubqueries {
+          case reference: CTERelationRef if reference.cteId == cte.id => Materialized(reference.output, shared)
+          case WithCTE(body, Seq(only)) if only.id == cte.id => body
+          case whole: WithCTE => whole.copy(cteDefs = whole.cteDefs.filter(_.id != cte.id))
         })
-      }
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package hypercube.spark
 
+import org.apache.spark.sql.catalyst.expressions.SortOrder
 import org.apache.spark.sql.catalyst.plans.physical.{RangePartitioning, SinglePartition}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution._
@@ -19,12 +20,24 @@ private object KeepOrderUnderLimit extends Rule[SparkPlan] {
   }
 
   /** @param rows how many of the first rows are needed, or -1 for all */
-  private def sortedInOnePartition(rows: Int)(plan: SparkPlan): SparkPlan = plan match {
-    case sort @ SortExec(order, true, ShuffleExchangeExec(_: RangePartitioning, input, _, _), _) =>
-      if (rows >= 0 && rows < conf.topKSortFallbackThreshold) TakeOrderedAndProjectExec(rows, order, sort.output, input)
-      else sort.withNewChildren(Seq(ShuffleExchangeExec(SinglePartition, input)))
-    case _: ProjectExec | _: EvalPythonExec | _: LocalLimitExec | ShuffleExchangeExec(SinglePartition, _, _, _) =>
-      plan.mapChildren(sortedInOnePartition(rows))
-    case _ => plan
+  private def sortedInOnePartition(rows: Int)(plan: SparkPlan): SparkPlan = {
+    def sorted(input: SparkPlan, order: Seq[SortOrder]) =
+      if (rows >= 0 && rows < conf.topKSortFallbackThreshold)
+        TakeOrderedAndProjectExec(rows, order, input.output, input)
+      else SortExec(order, global = true, ShuffleExchangeExec(SinglePartition, input))
+    plan match {
+      case SortExec(order, true, ShuffleExchangeExec(_: RangePartitioning, input, _, _), _) => sorted(input, order)
+      case _: ProjectExec | _: EvalPythonExec | _: LocalLimitExec | ShuffleExchangeExec(SinglePartition, _, _, _) =>
+        plan.mapChildren(sortedInOnePartition(rows))
+      // Spark drops the sort of rows that are in order already.
+      case _ if isSortedAcrossPartitions(plan) => sorted(plan, plan.outputOrdering)
+      case _ => plan
+    }
+  }
+
+  private def isSortedAcrossPartitions(plan: SparkPlan): Boolean = plan.outputPartitioning match {
+    case RangePartitioning(order, partitions) =>
+      partitions > 1 && SortOrder.orderingSatisfies(plan.outputOrdering, order)
+    case _ => false
   }
 }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
@@ -167,6 +168,19 @@ class ActionsTest {
         Outcome.of(spark, """
                 SELECT count(*) FROM names a JOIN range(3) b ON a.id = b.id
                 WHERE name IS NOT NULL AND shout(name) = 'ADA'""").assertAnswer(new Answer(List.of("1"))).assertOneRound();
+    }
+
+    @Test
+    void aDeepStackOfComputedColumnsIsNotLaidFlat() {
+        UnaryOperator<Dataset<Row>> stacked = rows -> {
+            for (int step = 0; step < 30; step++) {
+                rows = rows.withColumn("c", expr("CASE WHEN c = %d THEN c + 100 ELSE c END".formatted(step)));
+            }
+            return rows;
+        };
+        var joined = stacked.apply(spark.range(3).withColumn("c", col("id"))).join(spark.range(2), "id");
+        var all = stacked.apply(joined).join(spark.range(1, 9), "id");
+        assertEquals(new Answer(List.of("1 | 101")), Answer.of(all));
     }
 
     @Test

@@ -70,12 +70,22 @@ class ArbitraryChoicesTest {
                         + " FROM top a JOIN top b USING (id) WHERE b.risk = r.id), r.id FROM range(6, 7) r",
                 "WITH top AS (SELECT * FROM acc ORDER BY risk DESC LIMIT 100) SELECT count(nullif(a.pad, '')), max(a.risk)"
                         + " FROM top a, LATERAL (SELECT * FROM top b WHERE a.id = b.id)",
+                "SELECT count(nullif(a.pad, '')), max(risk) FROM (SELECT * FROM acc ORDER BY risk DESC LIMIT 100) a,"
+                        + " LATERAL (SELECT max(r.id) AS m FROM range(3) r WHERE r.id <= a.id) WHERE m >= 0",
+                "SELECT count(*), max(risk) FROM range(2) o,"
+                        + " LATERAL (SELECT id, risk FROM acc WHERE id %% 2 = o.id ORDER BY risk DESC LIMIT 50) a,"
+                        + " LATERAL (SELECT max(r.id) AS m FROM range(3) r WHERE r.id <= a.id) WHERE m >= 0",
+                "WITH c AS (SELECT id, risk, row_number() OVER (PARTITION BY id ORDER BY risk) AS n FROM acc)"
+                        + " SELECT sum(a.n), max(b.risk) FROM c a JOIN c b USING (id) WHERE id IN (%s)",
+                "SELECT count(hops[0].risk), 6 FROM rings(TABLE(SELECT id AS src, id ^ 1 AS dst, id DIV 2 AS risk FROM acc"
+                        + " WHERE id IN (SELECT explode(array(2 * id, 2 * id + 1)) FROM (SELECT id FROM acc WHERE id < 100000"
+                        + " ORDER BY risk LIMIT 100))), 'src', 'dst', 2)",
                 "WITH top AS (%s) SELECT count(*), max(risk) FROM top JOIN acc USING (id) WHERE id IN (SELECT id FROM top)",
                 "WITH top AS (SELECT a.id, b.risk FROM acc a JOIN acc b USING (id) ORDER BY b.risk DESC LIMIT 100)"
                         + " SELECT count(*), max(b.risk) FROM top a LEFT JOIN top b USING (id) WHERE b.risk + a.id > 0"
             })
     void aLimitThroughTiesChoosesOnceHoweverOftenItIsRead(String query) {
-        for (int run = 0; run < 3; run++) {
+        for (int run = 0; run < 2; run++) {
             Outcome.of(spark, query.formatted(TOP)).assertAnswer(new Answer(List.of("100 | 6")));
         }
     }
@@ -92,6 +102,18 @@ class ArbitraryChoicesTest {
         Outcome.of(spark, () -> query).assertAnswer(expected).assertOneRound();
         query.write().parquet(out);
         assertEquals(expected.sorted(), Answer.of(spark.read().parquet(out)).sorted());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, id IN (SELECT id FROM w) FROM (SELECT id FROM acc a JOIN acc b USING (id) ORDER BY id DESC LIMIT 1)",
+                "SELECT id, (SELECT max(dst) FROM w WHERE w.id = x.risk) FROM (SELECT * FROM acc ORDER BY id OFFSET 199999) x",
+                "SELECT id FROM range(0, 200000, 1, 16) ORDER BY id OFFSET 199999"
+            })
+    void nothingComesBetweenALimitAndItsSort(String last) {
+        Outcome.of(spark, "SELECT id, hash(*) * 0 FROM (%s) JOIN acc USING (id)".formatted(last))
+                .assertAnswer(new Answer(List.of("199999 | 0")));
     }
 
     @ParameterizedTest

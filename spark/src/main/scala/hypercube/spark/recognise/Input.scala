@@ -37,7 +37,7 @@ private object Input {
     case Filter(condition, child) if isSeeThrough(condition) =>
       val below = of(child)
       below.copy(filters = below.filters ++ Joins.conjuncts(below.overBase(condition)))
-    case Project(columns, child) if columns.forall(isSeeThrough) =>
+    case project @ Project(columns, child) if columns.forall(isSeeThrough) && Joins.isCheapToInline(project) =>
       val below = of(child)
       below.copy(columns = below.columns ++ Joins.defined(columns, below.columns))
     case base => Input(base, Nil, base.output.map(column => column.exprId -> column).toMap)

@@ -50,6 +50,8 @@ final case class Joins(
 
 object Joins extends PredicateHelper {
 
+  private val MostInlinedNodes = 1000
+
   private val FailedEarly = JoinHint(Some(HintInfo()), None)
   private val NamesItsFile = JoinHint(None, Some(HintInfo()))
 
@@ -66,7 +68,7 @@ object Joins extends PredicateHelper {
   private def startAt(plan: LogicalPlan): Boolean = plan match {
     case join: Join => join.joinType.isInstanceOf[InnerLike] && !isHinted(join) && !Marks.contains(join.hint)
     case Filter(condition, child) => condition.deterministic && startAt(child)
-    case Project(columns, child) => columns.forall(isPlain) && startAt(child)
+    case project @ Project(columns, child) => columns.forall(isPlain) && startAt(child) && isCheapToInline(project)
     case _ => false
   }
 
@@ -127,14 +129,17 @@ object Joins extends PredicateHelper {
       else if (isHinted(join)) "a hint asks for one of Spark's joins"
       else if (Marks.contains(join.hint)) Marks(join.hint)
       else if (join.isStreaming) "it joins a stream"
+      else if (join.collect { case cube: CubeJoin => cube.block.query.size }.sum + of(
+          join).inputs.size > Query.MAX_ATOMS) TooMany
       else obstacle(join, of(join)).getOrElse(Dependent)
     s"${describe(join)}: $reason"
   }
 
+  private val TooMany = s"one round joins at most ${Query.MAX_ATOMS} tables"
   private val Dependent = "an input depends on the rest of the query, as in a correlated subquery or a recursion"
 
   private def obstacle(root: LogicalPlan, joins: Joins): Option[String] =
-    if (joins.inputs.size > Query.MAX_ATOMS) Some(s"one round joins at most ${Query.MAX_ATOMS} tables")
+    if (joins.inputs.size > Query.MAX_ATOMS) Some(TooMany)
     else if (joins.inputs.exists(Plans.isObserved)) Some("an input is observed, and its metrics would be lost")
     else if (Plans.readsOuterRows(root) || !joins.inputs.forall(Plans.isSelfContained))
       Some(Dependent)
@@ -162,6 +167,25 @@ object Joins extends PredicateHelper {
       case _: PlanExpression[_] | _: Unevaluable => true
       case _ => false
     }
+
+  /** Each projection that uses a computed column twice doubles its expression, so a deep stack cannot be laid flat. */
+  private[recognise] def isCheapToInline(project: Project): Boolean = {
+    def inlinedNodes(plan: LogicalPlan): Map[ExprId, Int] = plan match {
+      case _: Project | _: Filter | _: Join =>
+        val below = plan.children.flatMap(inlinedNodes).toMap
+        below ++ plan.expressions.collect { case alias: Alias =>
+          val nodes = alias.collect {
+            case column: Attribute => below.getOrElse(column.exprId, 1)
+            case _ => 1
+          }
+          alias.exprId -> nodes.sum.min(MostInlinedNodes)
+        }
+      case _ => Map.empty
+    }
+    lazy val nodes = inlinedNodes(project)
+    project.projectList.forall(column =>
+      column.isInstanceOf[Attribute] || nodes.get(column.exprId).forall(_ < MostInlinedNodes))
+  }
 
   /** Whether it raises no error on any row, and so needs no other condition before it. */
   private[recognise] def cannotFail(expression: Expression): Boolean = !expression.exists {

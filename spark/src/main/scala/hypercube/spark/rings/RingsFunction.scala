@@ -6,10 +6,9 @@ import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.FunctionIdentifier
 import org.apache.spark.sql.catalyst.analysis.{caseInsensitiveResolution, UnresolvedRelation}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.Literal
 import org.apache.spark.sql.catalyst.parser.CatalystSqlParser
-import org.apache.spark.sql.catalyst.plans.logical.{FunctionSignature, InputParameter, LogicalPlan}
-import org.apache.spark.sql.catalyst.plans.logical.NamedParametersSupport
+import org.apache.spark.sql.catalyst.plans.logical.{CTERelationDef, CTERelationRef, FunctionSignature, InputParameter}
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, NamedParametersSupport, WithCTE}
 import org.apache.spark.sql.catalyst.util.quoteIdentifier
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
@@ -35,7 +34,12 @@ object RingsFunction {
   private def expand(written: Seq[Expression]): LogicalPlan = {
     val inOrder = NamedParametersSupport.defaultRearrange(Signature, written, Name, caseInsensitiveResolution)
     val arguments = new Arguments((Required ++ Optional).zip(inOrder).toMap)
-    CatalystSqlParser.parsePlan(arguments.hunt.sql).transformUp { case _: UnresolvedRelation => arguments.table }
+    // As a WITH, a table such as the rows of a LIMIT is the same for every hop.
+    val source = CTERelationDef(arguments.table)
+    val joins = CatalystSqlParser.parsePlan(arguments.hunt.sql).transformUp { case _: UnresolvedRelation =>
+      CTERelationRef(source.id, _resolved = true, source.output, source.isStreaming)
+    }
+    WithCTE(joins, Seq(source))
   }
 
   private final class Arguments(byName: Map[String, Expression]) {
