@@ -21,9 +21,16 @@ public final class Cluster {
 
     private final Layout layout;
     private final Peers peers;
+    private final Runnable whileWaiting;
 
     public Cluster(Layout layout) {
+        this(layout, () -> {});
+    }
+
+    /** @param whileWaiting is run again and again during any wait for the nodes, and may throw to end that wait */
+    public Cluster(Layout layout, Runnable whileWaiting) {
         this.layout = layout;
+        this.whileWaiting = whileWaiting;
         this.peers = new Peers(layout);
     }
 
@@ -41,6 +48,7 @@ public final class Cluster {
                 .toList();
         var deadline = Instant.now().plus(layout.patience().multipliedBy(6));
         while (true) {
+            whileWaiting.run();
             var reports = peers.reports(founders);
             if (reports.values().stream().anyMatch(report -> report.formatted())) {
                 return false;
@@ -58,12 +66,22 @@ public final class Cluster {
         }
     }
 
-    /** Waits until queries can run, and then a while longer for the cluster to be whole. Says what it waits for. */
+    /**
+     * Waits until queries can run, and then a while longer for the cluster to be whole. Says what it waits for. It fails
+     * as soon as a daemon that keeps dying dies again; earlier deaths may have had a cause that has been mended since.
+     */
     public Status await(Consumer<String> notes) throws InterruptedException {
         var deadline = Instant.now().plus(LONGEST_START);
         var nextNote = Instant.now().plus(BETWEEN_NOTES);
+        var status = status();
         for (boolean wasReady = false; ; Thread.sleep(2 * layout.pulse().toMillis())) {
-            var status = status();
+            whileWaiting.run();
+            var earlier = status;
+            status = status();
+            var loops = status.crashLoopsSince(earlier);
+            if (!loops.isEmpty()) {
+                throw new CodedException(ErrorCode.DAEMON_CRASHED, loops.get(0));
+            }
             var now = Instant.now();
             if (status.ready() && !wasReady) {
                 wasReady = true;

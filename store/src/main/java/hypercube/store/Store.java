@@ -77,6 +77,11 @@ public final class Store {
         });
     }
 
+    /** Fails unless the store's folder can be listed. It reads no file, so damage to one version does not matter. */
+    public void requireReachable() {
+        onDisk(() -> disk.list("."));
+    }
+
     /** The versions that can be read, oldest first. */
     public List<Version> versions() {
         return onDisk(history::readable);

@@ -1,5 +1,6 @@
 package hypercube.cluster.daemon;
 
+import hypercube.cluster.report.CrashLoop;
 import hypercube.cluster.report.Health;
 import hypercube.cluster.report.Replica;
 import java.io.IOException;
@@ -17,6 +18,11 @@ public interface Daemon {
 
     /** @throws IOException if the running daemon does not answer, or is of no use until it is restarted */
     Health examine() throws IOException;
+
+    /** Present if the daemon runs, but the processes that it starts keep dying. Any thread may ask. */
+    default Optional<CrashLoop> crashLoopOfChildren() {
+        return Optional.empty();
+    }
 
     /** The operator has ordered a new cluster. This is the only thing that lets an empty disk start by itself. */
     default void found() {}

@@ -28,9 +28,15 @@ public final class GatewayDaemon implements Daemon {
         this.peers = peers;
     }
 
-    static void requireReady(Layout layout, Machine gateway) throws IOException {
-        new Http(layout.patience().dividedBy(2), Map.of())
-                .send("GET", layout.endpoint(gateway, Port.GATEWAY_WEB) + "/ready");
+    /** What the gateway says of itself. One that says why it is not ready is alive, and is left to get there. */
+    static Health ask(Layout layout, Machine gateway) throws IOException {
+        try {
+            new Http(layout.patience().dividedBy(2), Map.of())
+                    .send("GET", layout.endpoint(gateway, Port.GATEWAY_WEB) + "/ready");
+            return Health.UP;
+        } catch (Http.Unavailable notReady) {
+            return Health.of(Health.State.JOINING, notReady.getMessage());
+        }
     }
 
     @Override
@@ -52,8 +58,9 @@ public final class GatewayDaemon implements Daemon {
     /** It registers with the master well before it answers, and must not be dismissed for silence in between. */
     @Override
     public Health examine() throws IOException {
+        Health health;
         try {
-            requireReady(site.layout(), site.machine());
+            health = ask(site.layout(), site.machine());
             answered = true;
         } catch (IOException silent) {
             long allowedNanos = site.layout().patience().multipliedBy(12).toNanos();
@@ -65,6 +72,6 @@ public final class GatewayDaemon implements Daemon {
         if (peers.enrolment(site.machine()).filter(known -> !known.gateway()).isPresent()) {
             throw new Stranded();
         }
-        return Health.UP;
+        return health;
     }
 }

@@ -119,16 +119,16 @@ public final class MasterDaemon implements Daemon {
             boolean gone = health == null
                     ? peers.confirmSilence(gateway, site.machine())
                     : health.state() == Health.State.WAITING && silentNanos > 0;
-            if (gone || silentNanos > site.layout().patience().dividedBy(2).toNanos() && !serves(gateway)) {
+            if (gone || silentNanos > site.layout().patience().dividedBy(2).toNanos() && !answers(gateway)) {
                 http.send("POST", site.endpoint(Port.MASTER_WEB) + "/app/kill/?terminate=true&id=" + id);
             }
         }
     }
 
     /** A gateway may outlive its supervisor. */
-    private boolean serves(Machine gateway) {
+    private boolean answers(Machine gateway) {
         try {
-            GatewayDaemon.requireReady(site.layout(), gateway);
+            GatewayDaemon.ask(site.layout(), gateway);
             return true;
         } catch (IOException silent) {
             return false;

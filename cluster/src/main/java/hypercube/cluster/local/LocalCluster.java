@@ -10,6 +10,7 @@ import hypercube.cluster.config.Build;
 import hypercube.cluster.config.ConfigFolder;
 import hypercube.cluster.config.Launch;
 import hypercube.cluster.config.Site;
+import hypercube.cluster.daemon.LogReader;
 import hypercube.cluster.layout.ClusterFile;
 import hypercube.cluster.layout.Layout;
 import hypercube.cluster.layout.Machine;
@@ -19,11 +20,14 @@ import hypercube.cluster.node.Node;
 import hypercube.cluster.node.Processes;
 import hypercube.cluster.report.NodeReport;
 import hypercube.cluster.report.Status;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +39,17 @@ public record LocalCluster(Path file, Layout layout) {
     private static final String FILE = "cluster.conf";
     /** Lies beside the cluster file from its making until the file system's. Without it, `up` never formats. */
     private static final String UNFORMATTED = "cluster.unformatted";
+
+    /** Nobody restarts a local supervisor, so whoever has started one must notice its death. */
+    private record StartedNode(Machine machine, Process process, LogReader log) {
+        void requireAlive() {
+            if (!process.isAlive()) {
+                throw new CodedException(
+                        ErrorCode.DAEMON_CRASHED,
+                        "%s %s has died: %s".formatted(machine, Role.NODE, log.causeOfDeath(process.exitValue())));
+            }
+        }
+    }
 
     /** Empty if no cluster was ever made there. */
     public static Optional<LocalCluster> at(Path home) {
@@ -52,10 +67,12 @@ public record LocalCluster(Path file, Layout layout) {
         try (var turn = FileChannel.open(home.resolve("cluster.lock"), CREATE, WRITE)) {
             turn.lock();
             var local = shaped(home, shape);
+            var started = new ArrayList<StartedNode>();
             for (var machine : local.layout.machines()) {
-                local.start(machine);
+                var log = LogReader.fromEnd(local.layout.folders(machine).log(Role.NODE));
+                local.start(machine).ifPresent(process -> started.add(new StartedNode(machine, process, log)));
             }
-            var cluster = new Cluster(local.layout);
+            var cluster = new Cluster(local.layout, () -> started.forEach(StartedNode::requireAlive));
             if (Files.exists(home.resolve(UNFORMATTED))) {
                 cluster.format();
             }
@@ -108,21 +125,23 @@ public record LocalCluster(Path file, Layout layout) {
         for (var machine : layout.machines()) {
             var processes = processes(machine).list();
             if (!processes.isEmpty()) {
-                reports.put(machine, answers.getOrDefault(machine, new NodeReport(Map.of(), processes, false)));
+                reports.put(
+                        machine, answers.getOrDefault(machine, new NodeReport(Map.of(), processes, List.of(), false)));
             }
         }
         return new Status(layout, reports);
     }
 
     /** Starts its supervisor unless it has one, in a session of its own, so that it outlives this command. */
-    public void start(Machine machine) throws IOException {
+    public Optional<Process> start(Machine machine) throws IOException {
         if (processes(machine).list().stream().noneMatch(process -> process.role() == Role.NODE)) {
             var site = new Site(layout, machine, Build.current());
             new ConfigFolder(site, Role.NODE).write();
             var node = new Launch(site, Role.NODE).of(Node.class.getName(), file.toString(), machine.name());
             node.command().add(0, "setsid");
-            node.start();
+            return Optional.of(node.start());
         }
+        return Optional.empty();
     }
 
     /** Kills all of its processes, as a crash would. */

@@ -100,7 +100,9 @@ final class NodeServer {
                         Role.NODE,
                         ProcessHandle.current().pid(),
                         site.folders().root().toString()));
-        return new NodeReport(health, processes, formatted());
+        var crashLoops =
+                daemons.values().stream().flatMap(Supervision::crashLoops).toList();
+        return new NodeReport(health, processes, crashLoops, formatted());
     }
 
     private Member member(Supervision supervision) throws IOException {

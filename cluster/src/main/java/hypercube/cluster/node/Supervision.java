@@ -2,10 +2,13 @@ package hypercube.cluster.node;
 
 import hypercube.cluster.config.ConfigFolder;
 import hypercube.cluster.config.Site;
+import hypercube.cluster.daemon.CrashLoopDetector;
 import hypercube.cluster.daemon.Daemon;
+import hypercube.cluster.daemon.LogReader;
 import hypercube.cluster.daemon.NotYet;
 import hypercube.cluster.daemon.Stranded;
 import hypercube.cluster.layout.Role;
+import hypercube.cluster.report.CrashLoop;
 import hypercube.cluster.report.Health;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -15,18 +18,22 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Keeps one daemon running: prepares it, starts it, watches it, kills it if it hangs, and begins again. */
 final class Supervision implements Runnable {
     private static final long LARGEST_LOG_BYTES = 32 << 20;
     /** A daemon that is well is looked at this many times less often than one that is about to change. */
     private static final int CALM = 4;
+    /** Fewer deaths in a row are no loop: a leader may resign by exiting, and a query may crash a gateway twice. */
+    private static final int DEATHS_OF_A_LOOP = 3;
 
     private final Site site;
     private final Role role;
     private final Daemon daemon;
     private final Duration pulse;
     private final Duration patience;
+    private final CrashLoopDetector deaths;
     private volatile Health health = Health.of(Health.State.WAITING, "its supervisor has just started");
 
     Supervision(Site site, Role role, Daemon daemon) {
@@ -34,6 +41,7 @@ final class Supervision implements Runnable {
         this.role = role;
         this.daemon = daemon;
         this.patience = site.layout().patience();
+        this.deaths = new CrashLoopDetector(role, DEATHS_OF_A_LOOP, patience.multipliedBy(3));
         boolean many = role == Role.WORKER || role == Role.DATANODE;
         this.pulse = many ? site.layout().pulse() : Duration.ofMillis(250);
     }
@@ -44,6 +52,10 @@ final class Supervision implements Runnable {
 
     Health health() {
         return health;
+    }
+
+    Stream<CrashLoop> crashLoops() {
+        return Stream.concat(deaths.crashLoop().stream(), daemon.crashLoopOfChildren().stream());
     }
 
     @Override
@@ -70,17 +82,16 @@ final class Supervision implements Runnable {
     private boolean runOnce() throws NotYet, IOException, InterruptedException {
         var launch = daemon.prepare();
         new ConfigFolder(site, role).write();
+        var log = LogReader.fromEnd(site.folders().log(role));
         var process = launch.start();
         try {
             become(Health.of(Health.State.SILENT, "it is starting"));
             return watch(process);
         } finally {
             process.destroyForcibly();
-            var ending = process.waitFor();
-            become(Health.of(
-                    Health.State.WAITING,
-                    "it ended with code %d; see %s"
-                            .formatted(ending, site.folders().log(role))));
+            var cause = log.causeOfDeath(process.waitFor());
+            deaths.died(cause);
+            become(Health.of(Health.State.WAITING, cause));
             new Processes(site.folders()).kill(other -> other == role || role == Role.WORKER && other == Role.EXECUTOR);
         }
     }
@@ -99,6 +110,9 @@ final class Supervision implements Runnable {
                 become(daemon.examine());
                 answered = true;
                 silentNanos = 0;
+                if (health.serves()) {
+                    deaths.served(Duration.ofMillis(pauseMillis));
+                }
             } catch (IOException silent) {
                 become(Health.of(Health.State.SILENT, answered ? silent.getMessage() : "it is starting"));
                 int weight = silent instanceof Stranded ? 3 : 1;

@@ -1,5 +1,7 @@
 package hypercube.cluster.report;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -13,6 +15,15 @@ import java.util.Map;
 public record Http(Duration timeout, Map<String, String> headers) {
     public static final ObjectMapper JSON = new ObjectMapper();
 
+    /** The server is there, and says why it cannot serve now. */
+    public static final class Unavailable extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Unavailable(String reason) {
+            super(reason);
+        }
+    }
+
     public JsonNode json(String url) throws IOException {
         return JSON.readTree(send("GET", url));
     }
@@ -24,6 +35,12 @@ public record Http(Duration timeout, Map<String, String> headers) {
         connection.setConnectTimeout((int) timeout.toMillis());
         connection.setReadTimeout((int) timeout.toMillis());
         headers.forEach(connection::setRequestProperty);
+        if (connection.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE) {
+            try (var reason = connection.getErrorStream()) {
+                throw new Unavailable(
+                        reason == null ? url + " is unavailable" : new String(reason.readAllBytes(), UTF_8).strip());
+            }
+        }
         try (var body = connection.getInputStream()) {
             return body.readAllBytes();
         }

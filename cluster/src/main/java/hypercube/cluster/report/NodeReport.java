@@ -7,6 +7,13 @@ import java.util.Map;
 /**
  * All that a supervisor knows about its machine.
  *
+ * @param crashLoops of its daemons and its executor
  * @param formatted whether a journal or a NameNode here belongs to a file system
  */
-public record NodeReport(Map<Role, Health> daemons, List<Running> processes, boolean formatted) {}
+public record NodeReport(
+        Map<Role, Health> daemons, List<Running> processes, List<CrashLoop> crashLoops, boolean formatted) {
+    /** A supervisor of an older build reports no crash loops. */
+    public NodeReport {
+        crashLoops = crashLoops == null ? List.of() : crashLoops;
+    }
+}

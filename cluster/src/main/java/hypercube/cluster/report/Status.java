@@ -38,13 +38,26 @@ public record Status(Layout layout, Map<Machine, NodeReport> reports) {
                 problems.add(machine + (report == null ? " is down or out of reach" : "'s supervisor does not answer"));
                 continue;
             }
+            report.crashLoops().forEach(loop -> problems.add(machine + " " + loop.text()));
             report.daemons().forEach((role, health) -> {
-                if (health.state() != Health.State.UP) {
+                if (health.state() != Health.State.UP && !keepsDying(report, role)) {
                     problems.add("%s %s is %s: %s".formatted(machine, role, health.state(), health.detail()));
                 }
             });
         }
         return problems;
+    }
+
+    /** The crash loops that have had another death since {@code earlier}, in words. */
+    public List<String> crashLoopsSince(Status earlier) {
+        var loops = new ArrayList<String>();
+        reports.forEach((machine, report) -> {
+            var before = earlier.reports.get(machine);
+            report.crashLoops().stream()
+                    .filter(loop -> before != null && !before.crashLoops().contains(loop))
+                    .forEach(loop -> loops.add(machine + " " + loop.text()));
+        });
+        return loops;
     }
 
     /** On one line. */
@@ -121,8 +134,13 @@ public record Status(Layout layout, Map<Machine, NodeReport> reports) {
 
     private long count(Role role, Predicate<Health> condition) {
         return reports.values().stream()
-                .filter(report -> condition.test(health(report, role)))
+                .filter(report -> condition.test(health(report, role)) && !keepsDying(report, role))
                 .count();
+    }
+
+    /** Such a daemon is not counted on, even at a moment when it answers. */
+    private static boolean keepsDying(NodeReport report, Role role) {
+        return report.crashLoops().stream().anyMatch(loop -> loop.disables() == role);
     }
 
     private static Health health(NodeReport report, Role role) {

@@ -64,6 +64,7 @@ public final class ExecutorPool implements Workers {
     private volatile int machines;
     private volatile int coresEach = 1;
     private volatile boolean settled;
+    private volatile boolean awaitsFirstExecutor = true;
     private int limit = Claim.UNLIMITED;
 
     public ExecutorPool(SparkConf conf) {
@@ -82,6 +83,11 @@ public final class ExecutorPool implements Workers {
 
     public Demand demand() {
         return mine;
+    }
+
+    /** Whether it asks for executors, and has yet to see one start, here or at another gateway. */
+    public boolean awaitsFirstExecutor() {
+        return awaitsFirstExecutor;
     }
 
     public void start(SparkContext spark, Desk desk) {
@@ -170,6 +176,7 @@ public final class ExecutorPool implements Workers {
         coresEach = Math.max(1, all.stream().mapToInt(Demand::coresEach).max().orElseThrow());
         // A peer's word is a moment old, so an executor on the move may be counted twice.
         int seen = Math.min(all.stream().mapToInt(Demand::held).sum(), Math.max(configuredMachines, held));
+        awaitsFirstExecutor &= seen == 0 && limit > 0;
         boolean starting = all.stream().anyMatch(one -> one.busy() && one.held() == 0);
         lastWhole.markIf(seen >= machines || seen == 0 || starting);
         if (seen > machines || lastWhole.olderThan(MISSING)) {

@@ -1,5 +1,6 @@
 package hypercube.gateway.server;
 
+import hypercube.gateway.Failure;
 import hypercube.gateway.access.Users;
 import hypercube.gateway.executors.ExecutorPool;
 import hypercube.gateway.internals.WebTab;
@@ -7,10 +8,12 @@ import hypercube.gateway.page.RecentQueries;
 import hypercube.gateway.query.Desk;
 import hypercube.gateway.query.Workers;
 import hypercube.gateway.sql.DriverSettings;
+import hypercube.store.catalog.VersionCatalog;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.classic.SparkSession;
@@ -29,6 +32,9 @@ public final class Gateway {
             }
         } catch (Throwable thrown) {
             thrown.printStackTrace();
+            // Its supervisor quotes the last complaint in the log.
+            System.err.println(
+                    "Error: the gateway cannot start: " + Failure.of(thrown).message());
         }
         // A driver cannot be started twice, and its shutdown hooks may wait for a cluster that it has lost.
         Runtime.getRuntime().halt(1);
@@ -59,14 +65,27 @@ public final class Gateway {
         }
         WebTab.attach(spark, () -> RecentQueries.html(desk.queries().all()));
         ConnectServer.start(spark, desk);
-        StatusServer.start(desk, pool::demand);
+        var warm = new AtomicBoolean();
+        StatusServer.start(desk, pool::demand, () -> {
+            if (!warm.get()) {
+                return Optional.of("it is opening the store");
+            }
+            return !spark.isLocal() && pool.awaitsFirstExecutor()
+                    ? Optional.of("no executor has started yet")
+                    : Optional.empty();
+        });
         warmUp(SparkSession.active().newSession());
+        warm.set(true);
         return spark;
     }
 
-    /** The first statement takes seconds to load Spark's classes; let it not be a client's that has just failed over. */
+    /**
+     * Shows that the store can be reached and a statement planned. The first also takes seconds to load Spark's
+     * classes; let it not be a client's that has just failed over.
+     */
     private static void warmUp(SparkSession session) {
         session.conf().set(Desk.CALLER, "admin");
+        VersionCatalog.of(session).store().requireReachable();
         session.sql("CALL check('SELECT count(*) FROM range(1) a JOIN range(1) b USING (id)')")
                 .collect();
     }

@@ -1,5 +1,8 @@
 package hypercube.gateway.server;
 
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
 import com.sun.net.httpserver.HttpServer;
 import hypercube.gateway.Json;
 import hypercube.gateway.Setting;
@@ -10,30 +13,40 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.apache.spark.SparkConf;
 
 /** Counts for supervisors, Prometheus and the other gateways. It shows no name, query or data, and changes nothing. */
 final class StatusServer {
+    private record Page(int status, String text) {}
+
     private StatusServer() {}
 
-    static void start(Desk desk, Supplier<Demand> demand) throws IOException {
+    /** @param notReady why the gateway cannot serve now; empty if it can */
+    static void start(Desk desk, Supplier<Demand> demand, Supplier<Optional<String>> notReady) throws IOException {
         SparkConf conf = desk.conf();
         var http = HttpServer.create(new InetSocketAddress(Setting.HOST.text(conf), Setting.HTTP_PORT.count(conf)), 0);
-        serve(http, "/ready", () -> "ready\n");
-        serve(http, "/metrics", () -> metrics(desk));
-        serve(http, "/demand", () -> Json.write(demand.get()));
+        serve(
+                http,
+                "/ready",
+                () -> notReady.get()
+                        .map(why -> new Page(HTTP_UNAVAILABLE, why + "\n"))
+                        .orElse(new Page(HTTP_OK, "ready\n")));
+        serve(http, "/metrics", () -> new Page(HTTP_OK, metrics(desk)));
+        serve(http, "/demand", () -> new Page(HTTP_OK, Json.write(demand.get())));
         http.setExecutor(Executors.newCachedThreadPool());
         http.start();
     }
 
-    private static void serve(HttpServer http, String path, Supplier<String> page) {
+    private static void serve(HttpServer http, String path, Supplier<Page> pages) {
         http.createContext(path, exchange -> {
             try (exchange) {
-                byte[] body = page.get().getBytes(StandardCharsets.UTF_8);
+                Page page = pages.get();
+                byte[] body = page.text().getBytes(StandardCharsets.UTF_8);
                 exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4");
-                exchange.sendResponseHeaders(200, body.length);
+                exchange.sendResponseHeaders(page.status(), body.length);
                 exchange.getResponseBody().write(body);
             }
         });

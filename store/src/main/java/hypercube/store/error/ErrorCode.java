@@ -8,6 +8,7 @@ public enum ErrorCode {
     SLACK_EXHAUSTED(1),
     WORKERS_LOST(1),
     CORRUPT_STORE(1),
+    DAEMON_CRASHED(1),
 
     // Bad input: the same request would fail again.
     BAD_SQL(2),
