@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -21,7 +22,16 @@ class CrashLoopTest {
 
     @Test
     void gatewaysThatCannotPlanAStatement() throws Exception {
-        assertUpFails("gateway keeps dying", "no.such.Catalog", "spark.sql.catalog.spark_catalog=no.such.Catalog");
+        assertUpFails("gateway keeps dying", "no.such.Listener", "spark.sql.queryExecutionListeners=no.such.Listener");
+    }
+
+    @Test
+    void gatewaysThatCannotReachTheStore() throws Exception {
+        assertUpFails(
+                "gateway keeps dying",
+                "Not a directory",
+                "spark.hypercube.store="
+                        + Files.createFile(folder.resolve("file")).resolve("store"));
     }
 
     @Test

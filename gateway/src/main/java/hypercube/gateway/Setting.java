@@ -30,6 +30,14 @@ public enum Setting {
             "gateway.callersFolder",
             "",
             "A local folder for the clients' addresses, so that they can be told after a power loss. Unless set, none is."),
+    STALL_TIMEOUT(
+            "gateway.stallTimeout",
+            "2m",
+            "How long scheduling may stand still before the gateway dumps its state and exits. It is unready after half of that."),
+    DUMP_FOLDER(
+            "gateway.dumpFolder",
+            "",
+            "Where a stalled gateway writes its state. Unless set, in the JVM's temporary folder."),
     QUERIES("gateway.queries", "64", "How many queries a gateway runs at once. Others wait their turn."),
     ANALYST_QUERIES(
             "gateway.analyst.queries",

@@ -1,13 +1,15 @@
 package hypercube.spark
 
 import java.util.Optional
-import java.util.function.Consumer
+import java.util.function.{BooleanSupplier, Consumer}
 
 import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{Estimate, Report}
 import hypercube.spark.family.Family
 import hypercube.spark.recognise.CubeJoin
+import hypercube.spark.round.Desk
+import org.apache.spark.SparkContext
 import org.apache.spark.sql.{Dataset, SparkSession}
 
 /** What a program beside the driver can ask of the engine. */
@@ -36,6 +38,10 @@ object Hypercube {
    * a block has been planned, before the block's rows move; if it throws, the query fails with that exception.
    */
   def watch(session: SparkSession, onEstimate: Consumer[Estimate]): Watch = Watches.watch(session, onEstimate)
+
+  /** `workWaits` says whether the driver has work for which idle executors would be a stall. */
+  def liveness(context: SparkContext, workWaits: BooleanSupplier): Liveness =
+    new Liveness(Desk.of(context), workWaits)
 
   /** The report of the session's latest query that had a join, whether or not it was watched. */
   def latestReport(session: SparkSession): Optional[Report] = Watches.latest(session).map(_.report()).toJava

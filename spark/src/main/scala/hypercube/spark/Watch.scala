@@ -1,5 +1,6 @@
 package hypercube.spark
 
+import java.util.concurrent.atomic.AtomicInteger
 import java.util.function.Consumer
 
 import scala.collection.mutable
@@ -19,6 +20,7 @@ final class Watch private[spark] (onEstimate: Consumer[Estimate], onClose: () =>
   private var borrowed = Vector.empty[Progress]
   private var siftedRows = 0L
   private var furthest = 0.0
+  private val waits = new AtomicInteger
 
   def report(): Report = {
     val (followed, lent, otherRows) = synchronized((rounds, borrowed, exchangeRows.values.sum + siftedRows))
@@ -30,6 +32,9 @@ final class Watch private[spark] (onEstimate: Consumer[Estimate], onClose: () =>
 
   /** "surveying", "packing" or "joining". Rows move only in the last, after the estimate. */
   def phase(): String = synchronized(rounds).lastOption.fold("surveying")(_.phase)
+
+  /** Whether the engine keeps the query waiting for others. */
+  def isHeldBack(): Boolean = waits.get > 0
 
   /** From 0 to 1, and never backwards. */
   def progress(): Double = {
@@ -55,6 +60,12 @@ final class Watch private[spark] (onEstimate: Consumer[Estimate], onClose: () =>
     override def forget(round: Progress): Unit = Watch.this.synchronized {
       rounds = rounds.diff(Seq(round))
       borrowed = borrowed.diff(Seq(round))
+    }
+
+    override def heldBack(waiting: => Unit): Unit = {
+      waits.incrementAndGet()
+      try waiting
+      finally waits.decrementAndGet()
     }
 
     override def moved(otherRows: Long): Unit = Watch.this.synchronized(siftedRows += otherRows)

@@ -92,6 +92,10 @@ public final class SparkSettings {
                 .set(
                         "spark.hypercube.gateway.callersFolder",
                         site.folders().of(Role.GATEWAY).resolve("callers"))
+                .set(
+                        "spark.hypercube.gateway.dumpFolder",
+                        site.folders().log(Role.GATEWAY).getParent())
+                .time("spark.hypercube.gateway.stallTimeout", patience.multipliedBy(12))
                 .set("spark.hypercube.gateway.secure", layout.secrets().isPresent());
         layout.secrets()
                 .ifPresent(secrets -> settings.set("spark.hypercube.gateway.tls.certificate", secrets.certificate())

@@ -21,6 +21,14 @@ public record Master(SparkContext spark) {
         return CollectionConverters.asJava(backend().getExecutorIds());
     }
 
+    /** A line for each, as Spark's listeners last heard of it. That needs none of the scheduler's locks. */
+    public List<String> describeExecutors() {
+        return CollectionConverters.asJava(spark.statusStore().executorList(true)).stream()
+                .map(executor -> "%s at %s: %d tasks running on %d cores"
+                        .formatted(executor.id(), executor.hostPort(), executor.activeTasks(), executor.totalCores()))
+                .toList();
+    }
+
     public boolean hasJobs() {
         return spark.dagScheduler().activeJobs().nonEmpty();
     }

@@ -125,11 +125,23 @@ public final class Query {
         return took == null;
     }
 
+    /** Whether the engine keeps it waiting for other queries. */
+    public boolean isHeldBack() {
+        Watch running = watch;
+        return running != null && running.isHeldBack();
+    }
+
+    /** Unlike {@link #status}, this needs none of the scheduler's locks. */
+    public String phase() {
+        Watch running = watch;
+        return running != null && request.mayJoin() ? running.phase() : "preparing";
+    }
+
     public Status status() {
         State now = state;
         Watch running = watch;
         // The phase first: the estimate is set before it turns to joining, so the two can then not disagree.
-        String phase = running != null && request.mayJoin() ? running.phase() : "preparing";
+        String phase = phase();
         Optional<Estimate> soFar = Optional.ofNullable(estimate);
         if (running == null) {
             return new Status(now, now.word(), now == State.COMPLETE ? 1 : 0, soFar);

@@ -1,5 +1,6 @@
 package hypercube.gateway.server;
 
+import hypercube.gateway.ExitCode;
 import hypercube.gateway.Failure;
 import hypercube.gateway.access.Users;
 import hypercube.gateway.executors.ExecutorPool;
@@ -8,6 +9,7 @@ import hypercube.gateway.page.RecentQueries;
 import hypercube.gateway.query.Desk;
 import hypercube.gateway.query.Workers;
 import hypercube.gateway.sql.DriverSettings;
+import hypercube.gateway.watchdog.Watchdog;
 import hypercube.store.catalog.VersionCatalog;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +39,7 @@ public final class Gateway {
                     "Error: the gateway cannot start: " + Failure.of(thrown).message());
         }
         // A driver cannot be started twice, and its shutdown hooks may wait for a cluster that it has lost.
-        Runtime.getRuntime().halt(1);
+        Runtime.getRuntime().halt(ExitCode.STOPPED);
     }
 
     private static SparkContext start(SparkConf conf) throws Exception {
@@ -65,14 +67,15 @@ public final class Gateway {
         }
         WebTab.attach(spark, () -> RecentQueries.html(desk.queries().all()));
         ConnectServer.start(spark, desk);
+        var watchdog = Watchdog.start(spark, desk);
         var warm = new AtomicBoolean();
         StatusServer.start(desk, pool::demand, () -> {
             if (!warm.get()) {
                 return Optional.of("it is opening the store");
+            } else if (!spark.isLocal() && pool.awaitsFirstExecutor()) {
+                return Optional.of("no executor has started yet");
             }
-            return !spark.isLocal() && pool.awaitsFirstExecutor()
-                    ? Optional.of("no executor has started yet")
-                    : Optional.empty();
+            return watchdog.whyNotReady();
         });
         warmUp(SparkSession.active().newSession());
         warm.set(true);

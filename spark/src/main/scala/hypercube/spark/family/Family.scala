@@ -35,7 +35,7 @@ private final class Family {
   private def serve(member: Outline, totals: Option[Totals], audience: Audience)(
       join: Envelope => Haul): Option[Seq[PackedRows]] = {
     def sift(from: Haul) = from.sift(member, totals)
-    joining.lockInterruptibly()
+    audience.heldBack(joining.lockInterruptibly())
     val sifted =
       try
         synchronized(haul).flatMap(known => sift(known).map(known -> _)) match {

@@ -15,6 +15,9 @@ trait Audience {
   /** Tells of the estimate so far, and may throw to refuse the query. */
   def announce(): Unit
 
+  /** Marks a wait for other queries, as for memory or a turn, so that a watchdog can tell when all of them wait. */
+  def heldBack(waiting: => Unit): Unit
+
   /** Counts rows that moved outside the cube. */
   def moved(otherRows: Long): Unit
 }

@@ -34,6 +34,15 @@ private[spark] final class Desk private (val context: SparkContext) extends Spar
 
   def ask(executor: String, order: Order): Future[Array[Byte]] = post.ask(executor, Wire.write(order))
 
+  /** Whether an executor is working on something that it was asked, as it does in a pass. */
+  def awaitsExecutors: Boolean = post.awaits(scheduler.executors)
+
+  /** Returns when a request has come through the threads that answer tasks, and the lock that they share is free. */
+  def ping(): Unit = {
+    post.ping()
+    traffic.size
+  }
+
   def tellAll(order: Order): Unit = if (!context.isStopped) {
     val bytes = Wire.write(order)
     sites.keys.foreach(post.ask(_, bytes))

@@ -64,7 +64,7 @@ private[spark] final class Round(session: SparkSession, block: Block, tuning: Tu
       if (ticket.leave()) progress.enter("done")
     }
     try {
-      val ready = map(inTurn(place), Some(ticket))
+      val ready = map(inTurn(place, audience), Some(ticket))
       inputs.release()
       audience.announce()
       progress.enter("join")
@@ -74,7 +74,7 @@ private[spark] final class Round(session: SparkSession, block: Block, tuning: Tu
         desk.context.parallelize(Seq.empty[InternalRow], 1)
       } { work =>
         place.mapped(() => work.placement.openSeats)
-        admit(ticket, work)
+        audience.heldBack(admit(ticket, work))
         def claimed(fetchMillis: Long): Unit = {
           progress.fetched(fetchMillis)
           if (work.placement.openSeats == 0) ended.run() else ticket.beginJoining()
@@ -90,10 +90,10 @@ private[spark] final class Round(session: SparkSession, block: Block, tuning: Tu
   }
 
   /** In a night a round waits for its turn, and is planned again if a machine has come or gone meanwhile. */
-  private def inTurn(place: Procession#Place): Draft =
+  private def inTurn(place: Procession#Place, audience: Audience): Draft =
     draft.plan.filter(_ => tuning.expectedRounds.isDefined).fold(draft) { plan =>
       progress.enter("turn")
-      place.await(plan.workNanos, plan.grid.cells.size, serves)
+      audience.heldBack(place.await(plan.workNanos, plan.grid.cells.size, serves))
       val capacity = room.capacity
       if (capacity.machines == draft.capacity.machines) draft else Draft.of(block, survey, capacity, tuning)
     }

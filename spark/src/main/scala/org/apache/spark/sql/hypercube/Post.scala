@@ -20,10 +20,13 @@ object Post {
   /** A long pass may take this long; a dead executor is noticed by other means. */
   private val Unhurried = new RpcTimeout(24.hours, Name)
 
+  private case object Ping
+
   final class Driver(env: SparkEnv, answer: Array[Byte] => Array[Byte]) {
     private val mailboxes = new ConcurrentHashMap[String, (RpcEndpointRef, Long)]
+    private val unanswered = new ConcurrentHashMap[Future[_], String]
 
-    env.rpcEnv.setupEndpoint(
+    private val endpoint = env.rpcEnv.setupEndpoint(
       Name,
       new IsolatedRpcEndpoint {
         override val rpcEnv: RpcEnv = env.rpcEnv
@@ -33,6 +36,7 @@ object Post {
           case (executor: String, mailbox: RpcEndpointRef, memoryBytes: Long) =>
             mailboxes.put(executor, (mailbox, memoryBytes))
             context.reply(true)
+          case Ping => context.reply(true)
         }
       }
     )
@@ -44,9 +48,18 @@ object Post {
     }
 
     def ask(executor: String, request: Array[Byte]): Future[Array[Byte]] = Option(mailboxes.get(executor)) match {
-      case Some((mailbox, _)) => mailbox.ask[Array[Byte]](request, Unhurried)
+      case Some((mailbox, _)) =>
+        val reply = mailbox.ask[Array[Byte]](request, Unhurried)
+        unanswered.put(reply, executor)
+        reply.onComplete(_ => unanswered.remove(reply))(ExecutionContext.parasitic)
+        reply
       case None => Future.failed(new IllegalStateException(s"Executor $executor is gone"))
     }
+
+    /** Whether any of the executors has yet to answer a request. */
+    def awaits(executors: Set[String]): Boolean = unanswered.values.asScala.exists(executors)
+
+    def ping(): Unit = endpoint.askSync[Boolean](Ping, Unhurried)
   }
 
   final class Executor(env: SparkEnv, answer: Array[Byte] => Future[Array[Byte]]) {
