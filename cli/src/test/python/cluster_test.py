@@ -7,9 +7,11 @@ import sys
 import tempfile
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import TRIANGLES, LocalCluster, triangles
+from pyspark.errors import PySparkException
 
 
 class OnACluster(unittest.TestCase):
@@ -109,6 +111,42 @@ class FullRestarts(OnACluster):
         self.assertTrue(self.cluster.run("format", "--config", file)["whole"])
         with self.cluster.session() as spark:
             self.assertEqual([], spark.sql("CALL versions()").collect())
+
+
+class CrashingQueries(OnACluster):
+    SLOW = "SELECT id + {} AS answer FROM range(1, 2, 1, 1) WHERE reflect('java.lang.Thread', 'sleep', 8000L) <> ''"
+    HUNGRY = "SELECT length(repeat('x', 2000000000))"  # The optimiser works this out, on the gateway.
+
+    def send(self, sql, gateway):
+        """The stock client's answer, or its error as text. It retries by itself while the gateway is away."""
+        spark = self.cluster.connect(gateway)
+        try:
+            return spark.sql(sql).collect()[0][0]
+        except PySparkException as error:
+            return str(error)
+
+    def test_a_query_that_exhausts_one_gateway_never_runs_at_the_other(self):
+        other, home = self.cluster.processes(role="gateway")
+        threads = ThreadPoolExecutor()
+        stock = threads.submit(self.send, self.SLOW.format(1), home)
+        self.cluster.wait_until(lambda: self.cluster.running_queries(home) == 1)
+        ours = threads.submit(self.cluster.query, self.SLOW.format(2), home, other)
+        self.cluster.wait_until(lambda: stock.done() or self.cluster.running_queries(home) == 2)
+        culprit = threads.submit(self.send, self.HUNGRY, home)
+        self.cluster.wait_until(lambda: not alive(home["pid"]))
+
+        self.assertRegex(self.send(self.HUNGRY, other), r"\[QUERY_SUSPECTED].*ran out of memory")
+        self.assertEqual(7, self.send("SELECT count(*) FROM range(7)", other))
+        self.assertEqual([[3]], ours.result()["rows"])
+
+        # A stock client gives up when it finds that its session is gone, and its user sends the query again.
+        stock.result(), culprit.result()
+        self.assertEqual(2, self.send(self.SLOW.format(1), home))
+        self.assertEqual(2, self.send(self.SLOW.format(1), other))
+        self.send(self.HUNGRY, home)
+        for gateway in (home, other):
+            self.assertRegex(self.send(self.HUNGRY, gateway), r"\[QUERY_QUARANTINED].*ran out of memory")
+        self.assertTrue(alive(other["pid"]))
 
 
 def alive(pid):

@@ -2,9 +2,11 @@
 
 import collections
 import contextlib
+import http.client
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -80,11 +82,26 @@ class LocalCluster:
             assert time.monotonic() < deadline, self.run("status")["problems"]
             time.sleep(0.2)
 
+    def connect(self, gateway):
+        return SparkSession.builder.remote(f"sc://{gateway['address']}:15002").create()
+
+    def running_queries(self, gateway):
+        connection = http.client.HTTPConnection(gateway["address"], 15003)
+        with contextlib.closing(connection):
+            connection.request("GET", "/metrics")
+            return int(re.search(rb"^hypercube_queries_running (\d+)", connection.getresponse().read(), re.M)[1])
+
+    def query(self, sql, *gateways):
+        """Through ./hypercube, which prefers the first gateway if that holds executors."""
+        url = "sc://" + ",".join(f"{gateway['address']}:15002" for gateway in gateways)
+        command = [LAUNCHER, "query", sql, "--connect", url, "--json"]
+        return json.loads(subprocess.run(command, stdout=subprocess.PIPE, timeout=900).stdout)
+
     @contextlib.contextmanager
     def session(self, avoiding=None):
         self.wait_until(lambda: self.run("status")["ready"])
         gateways = [one for one in self.processes(role="gateway", state="up") if one["machine"] != avoiding]
-        spark = SparkSession.builder.remote(f"sc://{gateways[-1]['address']}:15002").create()
+        spark = self.connect(gateways[-1])
         try:
             yield spark
         finally:

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.TestFactory;
 class RealClusterTest {
     private static final Path VENV = Path.of("target", "pyspark-client").toAbsolutePath();
     private static final String PYTHON = VENV.resolve("bin/python").toString();
-    private static final int CORES_FOR_EACH_CLUSTER = 10;
+    private static final int CORES_FOR_EACH_CLUSTER = 8;
 
     @BeforeAll
     static void install() throws Exception {
@@ -30,7 +30,7 @@ class RealClusterTest {
     Stream<DynamicTest> clusters() {
         var pool = Executors.newFixedThreadPool(
                 Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_FOR_EACH_CLUSTER));
-        var tests = Stream.of("EmptyDisks", "OldDisksAndSilence", "FullRestarts")
+        var tests = Stream.of("EmptyDisks", "OldDisksAndSilence", "FullRestarts", "CrashingQueries")
                 .map(name -> DynamicTest.dynamicTest(
                         name, pool.submit(() -> run(name, PYTHON, "src/test/python/cluster_test.py", name))::get))
                 .toList();

@@ -38,6 +38,19 @@ public enum Setting {
             "gateway.dumpFolder",
             "",
             "Where a stalled gateway writes its state. Unless set, in the JVM's temporary folder."),
+    QUARANTINE(
+            "gateway.quarantine",
+            "1h",
+            "How long a query stays suspected of a gateway's crash, or refused for having caused one."),
+    QUARANTINE_FOLDER(
+            "gateway.quarantineFolder",
+            "",
+            "A local folder for what is running and what is quarantined, shared with the supervisor. Unless set, nothing is quarantined."),
+    SUPERVISORS(
+            "gateway.supervisors",
+            "",
+            "The `host:port` of the other gateways' supervisors, which know of their crashes, with commas between."),
+    SUPERVISOR_PASSWORD("gateway.supervisorPassword", "", "What those supervisors must be shown."),
     QUERIES("gateway.queries", "64", "How many queries a gateway runs at once. Others wait their turn."),
     ANALYST_QUERIES(
             "gateway.analyst.queries",

@@ -1,6 +1,7 @@
 package hypercube.cli.client;
 
 import hypercube.cli.terminal.Progress;
+import hypercube.gateway.Failure;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.nio.file.Path;
@@ -18,6 +19,9 @@ import java.util.function.Supplier;
 public final class Gateways {
     private static final int MOST_LOSSES = 3;
 
+    /** Each waits for the gateways that are down as long as a {@link Dialler} does. */
+    private static final int MOST_ROUNDS_FOR_A_TRIAL = 15;
+
     private enum Place {
         THIS_PROCESS,
         THIS_MACHINE,
@@ -29,6 +33,7 @@ public final class Gateways {
     private final Supplier<Gateway> opener;
     private final Progress progress;
     private final List<Consumer<Gateway>> setUp = new CopyOnWriteArrayList<>();
+    private final List<Consumer<Gateway>> hints = new CopyOnWriteArrayList<>();
     private final List<Gateways> spread = new CopyOnWriteArrayList<>();
     private CompletableFuture<Gateway> current;
     private boolean closed;
@@ -76,6 +81,7 @@ public final class Gateways {
             Collections.rotate(rotated, -first);
             var session = new Gateways(place, rotated, new Dialler(rotated, Dialler.Preference.FIRST_LISTED), progress);
             session.setUp.addAll(setUp);
+            session.hints.addAll(hints);
             sessions.add(session);
         }
         spread.addAll(sessions);
@@ -92,12 +98,28 @@ public final class Gateways {
         for (int losses = 0; ; losses++) {
             var gateway = current();
             try {
-                return work.apply(gateway);
+                return whereAllowed(gateway, work);
             } catch (RuntimeException failed) {
                 if (!gateway.isLost() || losses == MOST_LOSSES) {
                     throw failed;
                 }
             }
+        }
+    }
+
+    /**
+     * Runs work at the gateway given. If its query is suspected of having crashed another gateway, it runs there instead,
+     * in a session of its own, so that this session's other work stays where it is.
+     */
+    public <T> T whereAllowed(Gateway gateway, Function<Gateway, T> work) {
+        try {
+            return work.apply(gateway);
+        } catch (RuntimeException refusal) {
+            if (Failure.of(refusal).code() != ErrorCode.QUERY_SUSPECTED || urls.size() == 1) {
+                throw refusal;
+            }
+            progress.note("A query was running when a gateway crashed, and waits to run there alone.");
+            return atItsTrial(work, refusal);
         }
     }
 
@@ -113,6 +135,11 @@ public final class Gateways {
     /** Repeats, in every later session, a change that has been made to this one. */
     public void remember(Consumer<Gateway> change) {
         setUp.add(change);
+    }
+
+    /** As {@link #remember}, for something that only speeds queries up. A session for a trial goes without. */
+    public void rememberHint(Consumer<Gateway> hint) {
+        hints.add(hint);
     }
 
     public void set(String setting, Object value) {
@@ -144,6 +171,28 @@ public final class Gateways {
         return closed;
     }
 
+    /** Offers the work to each gateway in turn. All refuse it but the one that crashed, once that is back. */
+    private <T> T atItsTrial(Function<Gateway, T> work, RuntimeException refusal) {
+        for (int offers = 0; offers < MOST_ROUNDS_FOR_A_TRIAL * urls.size() && !isClosed(); offers++) {
+            var one = List.of(urls.get(offers % urls.size()));
+            var session = new Gateways(place, one, new Dialler(one, Dialler.Preference.FIRST_LISTED), progress);
+            session.setUp.addAll(setUp);
+            spread.add(session);
+            try {
+                return work.apply(session.current());
+            } catch (RuntimeException failed) {
+                ErrorCode code = Failure.of(failed).code();
+                if (code != ErrorCode.QUERY_SUSPECTED && code != ErrorCode.GATEWAY_UNAVAILABLE) {
+                    throw failed;
+                }
+            } finally {
+                session.close();
+                spread.remove(session);
+            }
+        }
+        throw refusal;
+    }
+
     private synchronized CompletableFuture<Gateway> search() {
         if (closed) {
             throw new CodedException(ErrorCode.CANCELLED, "Interrupted.");
@@ -160,6 +209,7 @@ public final class Gateways {
         var gateway = opener.get();
         try {
             setUp.forEach(change -> change.accept(gateway));
+            hints.forEach(hint -> hint.accept(gateway));
         } catch (RuntimeException failed) {
             if (!gateway.isLost()) {
                 gateway.giveUp("its session could not be set up");

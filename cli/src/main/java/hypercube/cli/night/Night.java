@@ -149,9 +149,9 @@ public final class Night {
 
     /** One for each query in flight, with the session that it uses. */
     private List<Gateways> lanes(List<Task> tasks, Logbook logbook) {
-        gateways.remember(gateway -> Background.forEach(tasks, CHECKS_AT_ONCE, task -> {
+        gateways.rememberHint(gateway -> Background.forEach(tasks, CHECKS_AT_ONCE, task -> {
             if (!logbook.hasEnded(task.name())) {
-                Runner.expect(task, gateway);
+                Runner.expectAgain(task, gateway);
             }
         }));
         Gateway.Capacity cluster = gateways.withFailover(Gateway::capacity);

@@ -45,8 +45,10 @@ final class Runner {
             if (adopt(task, gateways)) {
                 return null;
             }
-            expect(task, gateways.current());
-            return task;
+            return gateways.whereAllowed(gateways.current(), gateway -> {
+                expect(task, gateway);
+                return task;
+            });
         });
     }
 
@@ -55,16 +57,32 @@ final class Runner {
         gateway.call("check", Map.of("sql", task.sql(), "expect", true));
     }
 
+    /** A query that is quarantined is left out. It meets the same refusal when its turn comes. */
+    static void expectAgain(Task task, Gateway gateway) {
+        try {
+            expect(task, gateway);
+        } catch (CodedException refusal) {
+            if (refusal.code() != ErrorCode.QUERY_SUSPECTED && refusal.code() != ErrorCode.QUERY_QUARANTINED) {
+                throw refusal;
+            }
+        }
+    }
+
     void run(Task task, Gateways gateways) {
         persist(task.name(), gateways, () -> {
+            var first = gateways.current();
             try {
-                runOnce(task, gateways);
+                return gateways.whereAllowed(first, gateway -> runOnce(task, gateway, gateways));
             } catch (CodedException failed) {
-                if (failed.code() != ErrorCode.OUTPUT_EXISTS || !adopt(task, gateways)) {
+                if (failed.code() == ErrorCode.GATEWAY_UNAVAILABLE) {
+                    // Unlike a refusal this counts against the query, lest one that brings gateways down be run for
+                    // ever.
+                    throw new CodedException(ErrorCode.WORKERS_LOST, failed.reason());
+                } else if (failed.code() != ErrorCode.OUTPUT_EXISTS || !adopt(task, gateways)) {
                     throw failed;
                 }
+                return task;
             }
-            return task;
         });
     }
 
@@ -97,24 +115,21 @@ final class Runner {
         return Optional.empty();
     }
 
-    private void runOnce(Task task, Gateways gateways) {
-        var gateway = gateways.current();
+    private Task runOnce(Task task, Gateway gateway, Gateways gateways) {
         var query = Query.of(task.sql()).with("analyst", task.analyst());
         var run = Run.begun(query.id(), gateway.name());
         logbook.record(task.name(), run);
         try {
             var report = out.resolve(task.name()).publish(gateway, query, this::requireVersion);
             logbook.complete(task.name(), run.ended(report, System.currentTimeMillis(), null), report);
+            return task;
         } catch (RuntimeException thrown) {
             var failure = Failure.of(thrown);
             logbook.record(task.name(), run.ended(ledgerOf(query, gateway), System.currentTimeMillis(), failure));
             if (failure.code() == ErrorCode.TOO_FEW_WORKERS) {
                 gateways.moveOnFrom(gateway, failure.message());
             }
-            // Unlike a refusal this counts against the query, lest one that brings gateways down be run for ever.
-            throw failure.code() == ErrorCode.GATEWAY_UNAVAILABLE
-                    ? new CodedException(ErrorCode.WORKERS_LOST, failure.message())
-                    : failure.exception();
+            throw failure.exception();
         }
     }
 

@@ -1,5 +1,6 @@
 package hypercube.cli.shell;
 
+import java.util.WeakHashMap;
 import hypercube.cli.client.Gateway;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -28,10 +29,10 @@ final class SessionLog {
     /** As the last statement left it; null until a gateway has been reached. */
     private Map<String, Item> state;
 
-    /** The gateway in use, and how far it has got with the log. */
-    private Gateway follower;
+    /** How far each gateway has got with the log. The shell returns to one after a query's trial at another. */
+    private final Map<Gateway, Integer> applied = new WeakHashMap<>();
 
-    private int applied;
+    private Gateway follower;
     private boolean checked = true;
 
     /** A statement whose changes have not been looked at, as when it was cancelled half-way; otherwise null. */
@@ -41,15 +42,15 @@ final class SessionLog {
     void replayAt(Gateway gateway) {
         if (gateway != follower) {
             follower = gateway;
-            applied = 0;
             checked = statements.isEmpty();
             unlogged = null;
         } else if (unlogged != null) {
             logChanges(gateway);
         }
-        for (; applied < statements.size(); applied++) {
+        for (int next = applied.getOrDefault(gateway, 0); next < statements.size(); next++) {
             try {
-                gateway.execute(statements.get(applied), Map.of());
+                gateway.execute(statements.get(next), Map.of());
+                applied.put(gateway, next + 1);
             } catch (CodedException failed) {
                 throw failed.code().exitCode() == ErrorCode.BAD_SQL.exitCode() ? unrestorable(failed.reason()) : failed;
             }
@@ -91,7 +92,7 @@ final class SessionLog {
             }
         });
         state = after;
-        applied = statements.size();
+        applied.put(gateway, statements.size());
         unlogged = null;
     }
 

@@ -1,8 +1,11 @@
 package hypercube.cluster.config;
 
+import static java.util.stream.Collectors.joining;
+
 import hypercube.cluster.layout.Machine;
 import hypercube.cluster.layout.Port;
 import hypercube.cluster.layout.Role;
+import hypercube.cluster.report.Peers;
 
 /** Spark's masters and workers, and the gateways that drive them. */
 public final class SparkSettings {
@@ -96,6 +99,13 @@ public final class SparkSettings {
                         "spark.hypercube.gateway.dumpFolder",
                         site.folders().log(Role.GATEWAY).getParent())
                 .time("spark.hypercube.gateway.stallTimeout", patience.multipliedBy(12))
+                .set("spark.hypercube.gateway.quarantineFolder", site.folders().quarantine())
+                .set(
+                        "spark.hypercube.gateway.supervisors",
+                        site.others(Role.GATEWAY).stream()
+                                .map(other -> layout.endpoint(other, Port.NODE))
+                                .collect(joining(",")))
+                .set("spark.hypercube.gateway.supervisorPassword", Peers.password(layout))
                 .set("spark.hypercube.gateway.secure", layout.secrets().isPresent());
         layout.secrets()
                 .ifPresent(secrets -> settings.set("spark.hypercube.gateway.tls.certificate", secrets.certificate())

@@ -16,6 +16,9 @@ public interface Daemon {
      */
     ProcessBuilder prepare() throws NotYet, IOException, InterruptedException;
 
+    /** Hears of the process that has been started from what {@link #prepare} returned. */
+    default void started(Process process) {}
+
     /** @throws IOException if the running daemon does not answer, or is of no use until it is restarted */
     Health examine() throws IOException;
 

@@ -10,9 +10,14 @@ import hypercube.cluster.layout.Role;
 import hypercube.cluster.report.Health;
 import hypercube.cluster.report.Http;
 import hypercube.cluster.report.Peers;
+import hypercube.gateway.quarantine.QuarantineEntry;
+import hypercube.gateway.quarantine.QuarantineFolder;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 
 /** A gateway. Like a {@link WorkerDaemon}, it is of no use unless the leading master knows it. */
 public final class GatewayDaemon implements Daemon {
@@ -20,12 +25,21 @@ public final class GatewayDaemon implements Daemon {
 
     private final Site site;
     private final Peers peers;
+    private final CrashRecorder crashes;
     private long startedNanos;
     private boolean answered;
 
     public GatewayDaemon(Site site, Peers peers) {
         this.site = site;
         this.peers = peers;
+        this.crashes = new CrashRecorder(
+                new QuarantineFolder(site.folders().quarantine()),
+                "%s (sc://%s)".formatted(site.machine(), site.endpoint(Port.GATEWAY)), site.layout().patience());
+    }
+
+    /** What this machine's gateway's crashes say about a query. Any thread may ask. */
+    public Optional<QuarantineEntry> quarantined(String fingerprint) throws InterruptedException {
+        return crashes.find(fingerprint);
     }
 
     /** What the gateway says of itself. One that says why it is not ready is alive, and is left to get there. */
@@ -41,6 +55,7 @@ public final class GatewayDaemon implements Daemon {
 
     @Override
     public ProcessBuilder prepare() throws NotYet, IOException, InterruptedException {
+        crashes.settlePredecessor();
         var enrolment = peers.enrolment(site.machine()).orElseThrow(() -> new NotYet("no master leads"));
         NotYet.unless(!enrolment.gateway(), "the master still counts its predecessor");
         NotYet.unless(peers.haveLeader(Role.NAMENODE), "no NameNode leads");
@@ -55,14 +70,23 @@ public final class GatewayDaemon implements Daemon {
                         new ConfigFolder(site, Role.GATEWAY).properties().toString());
     }
 
+    @Override
+    public void started(Process process) {
+        crashes.started(process);
+    }
+
     /** It registers with the master well before it answers, and must not be dismissed for silence in between. */
     @Override
     public Health examine() throws IOException {
         Health health;
+        Duration computed = crashes.processorTime();
         try {
             health = ask(site.layout(), site.machine());
             answered = true;
         } catch (IOException silent) {
+            if (silent instanceof SocketTimeoutException) {
+                crashes.timedOut(computed);
+            }
             long allowedNanos = site.layout().patience().multipliedBy(12).toNanos();
             if (answered || System.nanoTime() - startedNanos > allowedNanos) {
                 throw silent;

@@ -17,6 +17,11 @@ public record Folders(Path root, Path scratch) {
         return root.resolve("config");
     }
 
+    /** Shared by the gateway and its supervisor. */
+    public Path quarantine() {
+        return of(Role.GATEWAY).resolve("quarantine");
+    }
+
     public Path log(Role role) {
         return root.resolve("logs").resolve(role + ".log");
     }

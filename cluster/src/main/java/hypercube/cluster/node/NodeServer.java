@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpServer;
 import hypercube.cluster.config.Site;
+import hypercube.cluster.daemon.GatewayDaemon;
 import hypercube.cluster.daemon.MasterDaemon;
 import hypercube.cluster.layout.Mistake;
 import hypercube.cluster.layout.Port;
@@ -15,6 +16,7 @@ import hypercube.cluster.report.NodeReport;
 import hypercube.cluster.report.Peers;
 import hypercube.cluster.report.Running;
 import hypercube.gateway.pulse.Witness;
+import hypercube.gateway.quarantine.SupervisorClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
@@ -83,6 +85,11 @@ final class NodeServer {
                         "GET",
                         "enrolment/",
                         name -> master.enrolment(site.layout().machine(name)).orElse(null));
+            } else if (supervision.daemon() instanceof GatewayDaemon gateway) {
+                answer(
+                        "GET",
+                        SupervisorClient.PATH,
+                        fingerprint -> gateway.quarantined(fingerprint).orElse(null));
             }
         });
         server.setExecutor(Executors.newFixedThreadPool(THREADS));

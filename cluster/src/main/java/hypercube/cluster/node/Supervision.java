@@ -85,6 +85,7 @@ final class Supervision implements Runnable {
         var log = LogReader.fromEnd(site.folders().log(role));
         var process = launch.start();
         try {
+            daemon.started(process);
             become(Health.of(Health.State.SILENT, "it is starting"));
             return watch(process);
         } finally {

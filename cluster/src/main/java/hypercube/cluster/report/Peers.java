@@ -4,6 +4,7 @@ import hypercube.cluster.layout.Layout;
 import hypercube.cluster.layout.Machine;
 import hypercube.cluster.layout.Port;
 import hypercube.cluster.layout.Role;
+import hypercube.gateway.quarantine.SupervisorClient;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.function.Predicate;
 
 /** Asks machines' supervisors, all at once. A machine that does not answer in time is left out of the result. */
 public final class Peers {
-    public static final String PASSWORD_HEADER = "Hypercube-Password";
+    public static final String PASSWORD_HEADER = SupervisorClient.PASSWORD_HEADER;
 
     private final Layout layout;
     private final Http http;

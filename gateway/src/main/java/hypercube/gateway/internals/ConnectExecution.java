@@ -3,9 +3,16 @@ package hypercube.gateway.internals;
 import com.google.common.util.concurrent.Uninterruptibles;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import java.util.Collection;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.commons.lang3.ThreadUtils;
 import org.apache.spark.SparkContext;
+import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.sql.connect.service.ExecuteHolder;
+import org.apache.spark.sql.connect.service.ExecuteKey;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.jdk.javaapi.OptionConverters;
@@ -13,6 +20,7 @@ import scala.jdk.javaapi.OptionConverters;
 /** One request to execute a plan. Spark Connect gives each a thread of its own, which ends with it. */
 public final class ConnectExecution {
     private static final String THREAD_PREFIX = "SparkConnectExecuteThread_opId=";
+    private static final ExecutorService WAITERS = Executors.newCachedThreadPool();
 
     private final Thread thread = Thread.currentThread();
     private final ExecuteHolder holder;
@@ -35,6 +43,31 @@ public final class ConnectExecution {
                 .findAny()
                 .map(ConnectExecution::new)
                 .orElseThrow(() -> new CodedException(ErrorCode.CANCELLED, "The client has left."));
+    }
+
+    /**
+     * Completes when Spark has stopped working on a request whose handler has returned, and tells whether it succeeded.
+     * An execution outlives its handler if the client may reattach, or has left while it cannot be interrupted.
+     *
+     * @param closedWell whether the handler has ended the call without an error
+     */
+    public static CompletableFuture<Boolean> afterHandler(Object request, boolean closedWell) {
+        if (!(request instanceof ExecutePlanRequest execution)) {
+            return CompletableFuture.completedFuture(closedWell);
+        }
+        var key = new ExecuteKey(
+                execution.getUserContext().getUserId(), execution.getSessionId(), execution.getOperationId());
+        Optional<ExecuteHolder> holder = OptionConverters.toJava(
+                SparkConnectService$.MODULE$.executionManager().getExecuteHolder(key));
+        Collection<Thread> threads = ThreadUtils.findThreadsByName(THREAD_PREFIX + execution.getOperationId());
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    threads.forEach(Uninterruptibles::joinUninterruptibly);
+                    return holder.map(
+                                    ended -> ended.responseObserver().getError().isEmpty())
+                            .orElse(closedWell);
+                },
+                WAITERS);
     }
 
     public String id() {

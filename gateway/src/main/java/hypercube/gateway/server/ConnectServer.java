@@ -3,6 +3,7 @@ package hypercube.gateway.server;
 import hypercube.gateway.Setting;
 import hypercube.gateway.callers.Callers;
 import hypercube.gateway.internals.ConnectService;
+import hypercube.gateway.quarantine.Quarantine;
 import hypercube.gateway.query.Desk;
 import hypercube.store.disk.Locations;
 import java.io.File;
@@ -32,6 +33,10 @@ final class ConnectServer {
                 .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
                 .addService(ConnectService.start(spark));
+        Setting.QUARANTINE_FOLDER
+                .find(conf)
+                .ifPresent(
+                        folder -> server.intercept(new QuarantineInterceptor(new Quarantine(conf, Locations.local(folder)))));
         Setting.CALLERS_FOLDER.find(conf).ifPresent(folder -> {
             var copy = Desk.folder(conf, "callers/" + Setting.NAME.text(conf));
             new Callers(address, Locations.local(folder), copy, Duration.ofSeconds(PING_SECONDS)).watch(server);

@@ -170,7 +170,7 @@ record Door(Desk desk, SparkContext spark) implements ServerInterceptor {
         return String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
     }
 
-    private static void refuse(ServerCall<?, ?> call, CodedException why) {
+    static void refuse(ServerCall<?, ?> call, CodedException why) {
         // Never UNAVAILABLE, which the stock clients retry for ten minutes.
         Status status = switch (why.code()) {
             case BAD_CREDENTIALS -> Status.UNAUTHENTICATED;

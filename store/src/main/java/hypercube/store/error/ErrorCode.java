@@ -9,6 +9,7 @@ public enum ErrorCode {
     WORKERS_LOST(1),
     CORRUPT_STORE(1),
     DAEMON_CRASHED(1),
+    QUERY_QUARANTINED(1),
 
     // Bad input: the same request would fail again.
     BAD_SQL(2),
@@ -30,6 +31,7 @@ public enum ErrorCode {
     CLUSTER_NOT_READY(3),
     LIMIT_REACHED(3),
     TABLE_CHANGED(3),
+    QUERY_SUSPECTED(3),
 
     /** A load may or may not have been published: repeat it with the same key. */
     OUTCOME_UNKNOWN(4);

@@ -1,0 +1,99 @@
+package hypercube.cluster.daemon;
+
+import hypercube.gateway.ExitCode;
+import hypercube.gateway.quarantine.QuarantineEntry;
+import hypercube.gateway.quarantine.QuarantineFolder;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides whether a gateway has ended by its own fault, and if so quarantines the queries that it was running. Only its
+ * supervisor can tell, by the exit code, that from a kill. Any thread may call.
+ */
+final class CrashRecorder {
+    private static final String OVERWHELMED = "became too busy to answer";
+    private static final Duration LONGEST_EXIT = Duration.ofSeconds(2);
+
+    private final QuarantineFolder folder;
+    private final String gateway;
+    private final Duration patience;
+    /** Null once its end has been judged. */
+    private Process process;
+
+    private long overwhelmedUntilNanos = System.nanoTime();
+
+    CrashRecorder(QuarantineFolder folder, String gateway, Duration patience) {
+        this.folder = folder;
+        this.gateway = gateway;
+this.patience = patience;
+    }
+
+    /** To be called before each start. */
+    synchronized void settlePredecessor() {
+        judgeIfEnded();
+        folder.forgetRunning();
+    }
+
+    synchronized void started(Process process) {
+        this.process = process;
+        overwhelmedUntilNanos = System.nanoTime();
+    }
+
+    synchronized Duration processorTime() {
+        return process == null
+                ? Duration.ZERO
+                : process.info().totalCpuDuration().orElse(Duration.ZERO);
+    }
+
+    /**
+     * A gateway that is short of memory collects garbage for a long time before it dies, and its clients have moved on by
+     * then. Unlike one that is frozen or cut off, it leaves its own supervisor waiting while it uses the processor. It
+     * may still answer between two collections, so it counts as overwhelmed for a while.
+     *
+     * @param before its processor time when it was asked
+     */
+    synchronized void timedOut(Duration before) {
+        if (processorTime().minus(before).compareTo(patience.dividedBy(4)) > 0) {
+            overwhelmedUntilNanos = System.nanoTime() + patience.toNanos();
+        }
+    }
+
+    /** A client's failover can be quicker than the supervisor's next look, so this looks at the process itself. */
+    synchronized Optional<QuarantineEntry> find(String fingerprint) throws InterruptedException {
+        // A dying process loses its program, then its connections, and only then is there an exit code to read.
+        if (process != null
+                && folder.isRunning(fingerprint)
+                && process.info().command().isEmpty()) {
+            process.waitFor(LONGEST_EXIT.toMillis(), TimeUnit.MILLISECONDS);
+        }
+        judgeIfEnded();
+        return folder.find(fingerprint)
+                .or(() -> isOverwhelmed() && folder.isRunning(fingerprint)
+                        ? Optional.of(new QuarantineEntry(QuarantineEntry.Verdict.SUSPECT, gateway, OVERWHELMED, 0))
+                        : Optional.empty());
+    }
+
+    private boolean isOverwhelmed() {
+        return overwhelmedUntilNanos - System.nanoTime() > 0;
+    }
+
+    private void judgeIfEnded() {
+        if (process != null && !process.isAlive()) {
+            ExitCode.crash(process.exitValue())
+                    .or(() -> Optional.of(OVERWHELMED).filter(any -> isOverwhelmed()))
+                    .ifPresent(this::record);
+            process = null;
+        }
+    }
+
+    private void record(String cause) {
+        try {
+            folder.recordCrash(gateway, cause);
+        } catch (IOException full) {
+            System.err.printf("%s could not quarantine the gateway's queries: %s%n", Instant.now(), full);
+        }
+    }
+}

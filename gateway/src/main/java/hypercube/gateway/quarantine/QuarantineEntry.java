@@ -1,0 +1,15 @@
+package hypercube.gateway.quarantine;
+
+/**
+ * What one gateway's crash says about one query.
+ *
+ * @param gateway its name and address, for a person
+ * @param cause what the gateway did, such as "ran out of memory"
+ * @param ageSeconds by the clock of that gateway's machine
+ */
+public record QuarantineEntry(Verdict verdict, String gateway, String cause, long ageSeconds) {
+    public enum Verdict {
+        SUSPECT,
+        CULPRIT
+    }
+}

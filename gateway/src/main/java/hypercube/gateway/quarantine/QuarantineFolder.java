@@ -1,0 +1,96 @@
+package hypercube.gateway.quarantine;
+
+import hypercube.gateway.Json;
+import hypercube.gateway.quarantine.QuarantineEntry.Verdict;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The files on a gateway's machine that outlive its process. The gateway keeps a mark in {@code running} for each
+ * request in flight, and after a crash its supervisor turns the marks into {@code entries}, named by fingerprint.
+ *
+ * <p>Nothing is synced, since a loss of power accuses no query.
+ */
+public record QuarantineFolder(Path folder) {
+    private static final String TRIAL = "trial";
+
+    /** Returns the mark, which is to be deleted when the request has ended. */
+    Path markRunning(String fingerprint, boolean trial) throws IOException {
+        String name = fingerprint + "." + (trial ? TRIAL : UUID.randomUUID());
+        return Files.write(Files.createDirectories(running()).resolve(name), new byte[0]);
+    }
+
+    public boolean isRunning(String fingerprint) {
+        return filesIn(running()).stream().anyMatch(mark -> mark.getName().startsWith(fingerprint + "."));
+    }
+
+    /** Accuses whatever the gateway was running. */
+    public void recordCrash(String gateway, String cause) throws IOException {
+        for (File mark : filesIn(running())) {
+            String[] parts = mark.getName().split("\\.");
+            var verdict = parts[1].equals(TRIAL) ? Verdict.CULPRIT : Verdict.SUSPECT;
+            Files.writeString(
+                    Files.createDirectories(entries()).resolve(parts[0]),
+                    Json.write(new QuarantineEntry(verdict, gateway, cause, 0)));
+        }
+    }
+
+    public void forgetRunning() {
+        filesIn(running()).forEach(File::delete);
+    }
+
+    /** An entry that cannot be read counts as none. */
+    public Optional<QuarantineEntry> find(String fingerprint) {
+        if (!fingerprint.matches("\\p{XDigit}+")) {
+            return Optional.empty();
+        }
+        Path file = entries().resolve(fingerprint);
+        try {
+            var entry = Json.read(Files.readString(file), QuarantineEntry.class);
+            return Optional.of(new QuarantineEntry(
+                    entry.verdict(),
+                    entry.gateway(),
+                    entry.cause(),
+                    ageOf(file.toFile()).toSeconds()));
+        } catch (IOException | UncheckedIOException absentOrTorn) {
+            return Optional.empty();
+        }
+    }
+
+    void remove(String fingerprint) {
+        entries().resolve(fingerprint).toFile().delete();
+    }
+
+    void removeOlderThan(Duration term) {
+        filesIn(entries()).stream()
+                .filter(entry -> ageOf(entry).compareTo(term) > 0)
+                .forEach(File::delete);
+    }
+
+    /** A clock that was set back must not prolong a quarantine without bound. */
+    private static Duration ageOf(File entry) {
+        return Duration.between(Instant.ofEpochMilli(entry.lastModified()), Instant.now())
+                .abs();
+    }
+
+    private static List<File> filesIn(Path folder) {
+        File[] files = folder.toFile().listFiles();
+        return files == null ? List.of() : List.of(files);
+    }
+
+    private Path running() {
+        return folder.resolve("running");
+    }
+
+    private Path entries() {
+        return folder.resolve("entries");
+    }
+}

@@ -1,0 +1,93 @@
+package hypercube.gateway.quarantine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.spark.connect.proto.AnalyzePlanRequest;
+import org.apache.spark.connect.proto.ExecutePlanRequest;
+import org.apache.spark.connect.proto.Expression;
+import org.apache.spark.connect.proto.Plan;
+import org.apache.spark.connect.proto.Relation;
+import org.apache.spark.connect.proto.SQL;
+import org.apache.spark.connect.proto.UserContext;
+import org.sparkproject.connect.protobuf.ByteString;
+import org.sparkproject.connect.protobuf.Message;
+
+/**
+ * How a query is known again when it is sent anew, by another session or to another gateway: by its user, and by its
+ * text or else its plan. With the user in it, nobody can get another's query quarantined.
+ *
+ * @param executes whether the request runs the query, and does not only plan it
+ */
+public record QueryFingerprint(String hash, boolean executes) {
+    private static final int HASH_DIGITS = 32;
+
+    private static final Pattern QUERY_CALL =
+            Pattern.compile("(?i)\\s*+CALL\\s++(?:\\w++\\.)?(?:(?<plans>check|explain)|explain_analyze|show|run)\\s*+\\(");
+
+    /** Clients need these to keep a session going, so they must never be refused or kept waiting. Loads are calls too. */
+    private static final Pattern EXEMPT = Pattern.compile("(?i)\\s*+(CALL|SET|RESET|USE|CREATE|ALTER|DROP|DECLARE)\\b");
+
+    /** These differ between two sendings of one plan. */
+    private static final Set<String> INCIDENTAL_FIELDS =
+            Set.of("plan_id", "origin", "session_id", "client_observed_server_side_session_id", "client_type");
+
+    /** Empty if the request is no query. */
+    public static Optional<QueryFingerprint> of(Object request) {
+        if (request instanceof AnalyzePlanRequest analysis) {
+            return Optional.of(of(analysis.getUserContext(), false, analysis));
+        }
+        return request instanceof ExecutePlanRequest execution
+                ? ofPlan(execution.getUserContext(), execution.getPlan())
+                : Optional.empty();
+    }
+
+    private static Optional<QueryFingerprint> ofPlan(UserContext user, Plan plan) {
+        // A client's sql() sends a command, which only analyses a query. An action then sends the query as a root.
+        boolean analyses = plan.getCommand().hasSqlCommand();
+        Relation relation = analyses ? plan.getCommand().getSqlCommand().getInput() : plan.getRoot();
+        return relation.hasSql() ? ofSql(user, relation.getSql(), !analyses) : Optional.of(of(user, !analyses, plan));
+    }
+
+    private static Optional<QueryFingerprint> ofSql(UserContext user, SQL sql, boolean executes) {
+        var call = QUERY_CALL.matcher(sql.getQuery());
+        if (call.lookingAt()) {
+            var text = sql.getNamedArgumentsOrDefault("sql", Expression.getDefaultInstance())
+                    .getLiteral();
+            return Optional.of(of(user, call.group("plans") == null, text.hasString() ? text.getString() : sql));
+        } else if (EXEMPT.matcher(sql.getQuery()).lookingAt()) {
+            return Optional.empty();
+        }
+        boolean onlyText = sql.getAllFields().size() == 1;
+        return Optional.of(of(user, executes, onlyText ? sql.getQuery() : sql));
+    }
+
+    private static QueryFingerprint of(UserContext user, boolean executes, Object content) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        put(user.getUserId(), hasher);
+        put(content, hasher);
+        return new QueryFingerprint(hasher.hash().toString().substring(0, HASH_DIGITS), executes);
+    }
+
+    private static void put(Object value, Hasher hasher) {
+        if (value instanceof Message message) {
+            message.getAllFields().forEach((field, content) -> {
+                if (!INCIDENTAL_FIELDS.contains(field.getName())) {
+                    put(content, hasher.putInt(field.getNumber()));
+                }
+            });
+        } else if (value instanceof List<?> elements) {
+            elements.forEach(element -> put(element, hasher));
+        } else if (value instanceof ByteString bytes) {
+            hasher.putBytes(bytes.asReadOnlyByteBuffer());
+        } else {
+            hasher.putString(value.toString(), UTF_8);
+        }
+        hasher.putByte((byte) 0);
+    }
+}

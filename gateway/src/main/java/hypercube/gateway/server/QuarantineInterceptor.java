@@ -1,0 +1,78 @@
+package hypercube.gateway.server;
+
+import hypercube.gateway.internals.ConnectExecution;
+import hypercube.gateway.quarantine.Quarantine;
+import hypercube.gateway.quarantine.QueryFingerprint;
+import hypercube.store.error.CodedException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.sparkproject.connect.grpc.Context;
+import org.sparkproject.connect.grpc.ForwardingServerCall.SimpleForwardingServerCall;
+import org.sparkproject.connect.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
+import org.sparkproject.connect.grpc.Metadata;
+import org.sparkproject.connect.grpc.ServerCall;
+import org.sparkproject.connect.grpc.ServerCallHandler;
+import org.sparkproject.connect.grpc.ServerInterceptor;
+import org.sparkproject.connect.grpc.Status;
+
+/**
+ * Holds a permit of the {@link Quarantine} for as long as Spark works on a request. It stands in front of the parser,
+ * because a query can crash a gateway while it is still being planned.
+ */
+record QuarantineInterceptor(Quarantine quarantine) implements ServerInterceptor {
+    @Override
+    public <Q, A> ServerCall.Listener<Q> interceptCall(
+            ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
+        var closedWell = new CompletableFuture<Boolean>();
+        var watched = new SimpleForwardingServerCall<>(call) {
+            @Override
+            public void close(Status status, Metadata trailers) {
+                closedWell.complete(status.isOk());
+                super.close(status, trailers);
+            }
+        };
+        return new SimpleForwardingServerCallListener<>(next.startCall(watched, headers)) {
+            private Q request;
+
+            @Override
+            public void onMessage(Q message) {
+                request = message;
+                super.onMessage(message);
+            }
+
+            /** This is where Spark begins to handle the request. */
+            @Override
+            public void onHalfClose() {
+                Optional<QueryFingerprint> query = QueryFingerprint.of(request);
+                if (query.isEmpty()) {
+                    super.onHalfClose();
+                    return;
+                }
+                enter(query.get(), call).ifPresent(permit -> {
+                    try {
+                        if (!Context.current().isCancelled()) {
+                            super.onHalfClose();
+                        }
+                    } finally {
+                        ConnectExecution.afterHandler(request, closedWell.getNow(false))
+                                .thenAccept(succeeded ->
+                                        permit.end(succeeded && query.get().executes()));
+                    }
+                });
+            }
+        };
+    }
+
+    /** Empty if the request has been refused. */
+    private Optional<Quarantine.Permit> enter(QueryFingerprint query, ServerCall<?, ?> call) {
+        try {
+            return Optional.of(quarantine.enter(query.hash()));
+        } catch (CodedException refusal) {
+            Door.refuse(call, refusal);
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+            call.close(Status.UNAVAILABLE, new Metadata());
+        }
+        return Optional.empty();
+    }
+}
