@@ -1,6 +1,5 @@
 package hypercube.cli;
 
-import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -63,7 +63,8 @@ class GatewayCrashTest {
 
         client.await(() -> page(busy, "ready").equals("threads are deadlocked"));
         assertEquals(
-                List.of("answer", "42", "n", "7"), client.end().with(0).out().lines().toList());
+                List.of("answer", "42", "n", "7"),
+                client.end().with(0).out().lines().toList());
 
         try (var logs = Files.list(Path.of(busy.get("dir").asText()).resolveSibling("logs"))) {
             String dump = Files.readString(logs.filter(file -> file.toString().contains("gateway-stall-"))

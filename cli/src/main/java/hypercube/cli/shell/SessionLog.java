@@ -1,6 +1,5 @@
 package hypercube.cli.shell;
 
-import java.util.WeakHashMap;
 import hypercube.cli.client.Gateway;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Supplier;
 import org.apache.spark.sql.Row;
 

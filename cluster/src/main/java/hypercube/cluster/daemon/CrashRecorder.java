@@ -28,7 +28,7 @@ final class CrashRecorder {
     CrashRecorder(QuarantineFolder folder, String gateway, Duration patience) {
         this.folder = folder;
         this.gateway = gateway;
-this.patience = patience;
+        this.patience = patience;
     }
 
     /** To be called before each start. */

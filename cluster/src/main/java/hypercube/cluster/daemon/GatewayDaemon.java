@@ -34,7 +34,8 @@ public final class GatewayDaemon implements Daemon {
         this.peers = peers;
         this.crashes = new CrashRecorder(
                 new QuarantineFolder(site.folders().quarantine()),
-                "%s (sc://%s)".formatted(site.machine(), site.endpoint(Port.GATEWAY)), site.layout().patience());
+                "%s (sc://%s)".formatted(site.machine(), site.endpoint(Port.GATEWAY)),
+                site.layout().patience());
     }
 
     /** What this machine's gateway's crashes say about a query. Any thread may ask. */

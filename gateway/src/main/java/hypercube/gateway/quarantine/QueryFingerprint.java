@@ -27,8 +27,8 @@ import org.sparkproject.connect.protobuf.Message;
 public record QueryFingerprint(String hash, boolean executes) {
     private static final int HASH_DIGITS = 32;
 
-    private static final Pattern QUERY_CALL =
-            Pattern.compile("(?i)\\s*+CALL\\s++(?:\\w++\\.)?(?:(?<plans>check|explain)|explain_analyze|show|run)\\s*+\\(");
+    private static final Pattern QUERY_CALL = Pattern.compile(
+            "(?i)\\s*+CALL\\s++(?:\\w++\\.)?(?:(?<plans>check|explain)|explain_analyze|show|run)\\s*+\\(");
 
     /** Clients need these to keep a session going, so they must never be refused or kept waiting. Loads are calls too. */
     private static final Pattern EXEMPT = Pattern.compile("(?i)\\s*+(CALL|SET|RESET|USE|CREATE|ALTER|DROP|DECLARE)\\b");

@@ -35,8 +35,8 @@ final class ConnectServer {
                 .addService(ConnectService.start(spark));
         Setting.QUARANTINE_FOLDER
                 .find(conf)
-                .ifPresent(
-                        folder -> server.intercept(new QuarantineInterceptor(new Quarantine(conf, Locations.local(folder)))));
+                .ifPresent(folder ->
+                        server.intercept(new QuarantineInterceptor(new Quarantine(conf, Locations.local(folder)))));
         Setting.CALLERS_FOLDER.find(conf).ifPresent(folder -> {
             var copy = Desk.folder(conf, "callers/" + Setting.NAME.text(conf));
             new Callers(address, Locations.local(folder), copy, Duration.ofSeconds(PING_SECONDS)).watch(server);

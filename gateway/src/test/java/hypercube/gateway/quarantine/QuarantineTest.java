@@ -1,0 +1,124 @@
+package hypercube.gateway.quarantine;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.gateway.Setting;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.spark.SparkConf;
+import org.apache.spark.connect.proto.ExecutePlanRequest;
+import org.apache.spark.connect.proto.Expression;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One gateway's rules. Tests of the command line crash real ones. */
+class QuarantineTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aSuspectRunsAloneUntilItHasBeenAnswered() throws Exception {
+        start().enter("a1");
+        Quarantine gateway = crashAndRestart();
+
+        var other = gateway.enter("b2");
+        assertRefused(ErrorCode.LIMIT_REACHED, gateway, "a1");
+        other.end(true);
+        gateway.enter("a1").end(false);
+        var trial = gateway.enter("a1");
+        assertRefused(ErrorCode.LIMIT_REACHED, gateway, "b2");
+        trial.end(true);
+
+        gateway.enter("a1");
+        gateway.enter("b2");
+    }
+
+    @Test
+    void onlyACrashInItsTrialConvictsAQueryAndOnlyForAWhile() throws Exception {
+        Quarantine first = start();
+        first.enter("a1");
+        first.enter("b2");
+        first.enter("c3").end(true);
+        crashAndRestart().enter("a1");
+        Quarantine gateway = crashAndRestart();
+
+        assertRefused(ErrorCode.QUERY_QUARANTINED, gateway, "a1");
+        assertEquals(Optional.empty(), new QuarantineFolder(folder).find("c3"));
+        gateway.enter("b2").end(true);
+
+        Files.setLastModifiedTime(
+                folder.resolve("entries/a1"), FileTime.from(Instant.now().minus(Duration.ofMinutes(61))));
+        gateway.enter("a1");
+    }
+
+    @Test
+    void aQueryIsKnownByItsUserAndItsText() {
+        var plain = fingerprint("ann", "SELECT 1", Map.of()).orElseThrow();
+        String call = "CALL run(sql => :sql, id => :id)";
+        assertEquals(
+                plain,
+                fingerprint("ann", call, Map.of("sql", "SELECT 1", "id", "new")).orElseThrow());
+        assertEquals(
+                new QueryFingerprint(plain.hash(), false),
+                fingerprint("ann", "CALL check(:sql)", Map.of("sql", "SELECT 1"))
+                        .orElseThrow());
+        assertNotEquals(plain, fingerprint("bob", "SELECT 1", Map.of()).orElseThrow());
+        assertNotEquals(
+                fingerprint("ann", "SELECT :x", Map.of("x", "1")), fingerprint("ann", "SELECT :x", Map.of("x", "2")));
+        assertTrue(fingerprint("ann", "CALL gateway()", Map.of()).isEmpty());
+    }
+
+    @Test
+    void aDataFrameIsKnownByItsPlanWhateverItsIds() {
+        assertEquals(range(9, 1), range(9, 2));
+        assertNotEquals(range(9, 1), range(8, 1));
+    }
+
+    private Quarantine start() {
+        return new Quarantine(new SparkConf(false).set(Setting.QUEUE_WAIT.key(), "10ms"), folder);
+    }
+
+    private Quarantine crashAndRestart() throws Exception {
+        var files = new QuarantineFolder(folder);
+        files.recordCrash("m1", "ran out of memory");
+        files.forgetRunning();
+        return start();
+    }
+
+    private static void assertRefused(ErrorCode code, Quarantine gateway, String fingerprint) {
+        assertEquals(
+                code,
+                assertThrows(CodedException.class, () -> gateway.enter(fingerprint))
+                        .code());
+    }
+
+    private static Optional<QueryFingerprint> fingerprint(String user, String text, Map<String, String> arguments) {
+        var request = ExecutePlanRequest.newBuilder();
+        request.getUserContextBuilder().setUserId(user);
+        var sql = request.getPlanBuilder().getRootBuilder().getSqlBuilder().setQuery(text);
+        arguments.forEach((name, value) -> sql.putNamedArguments(
+                name,
+                Expression.newBuilder()
+                        .setLiteral(Expression.Literal.newBuilder().setString(value))
+                        .build()));
+        return QueryFingerprint.of(request.build());
+    }
+
+    private static QueryFingerprint range(long end, long planId) {
+        var request = ExecutePlanRequest.newBuilder();
+        var root = request.getPlanBuilder().getRootBuilder();
+        root.getCommonBuilder().setPlanId(planId);
+        root.getRangeBuilder().setEnd(end);
+        return QueryFingerprint.of(request.build()).orElseThrow();
+    }
+}
