@@ -32,7 +32,7 @@ class CrashLoopTest {
     void gatewaysThatCannotReachTheStore() throws Exception {
         assertUpFails(
                 "gateway keeps dying",
-                "Not a directory",
+                "NotDirectoryException",
                 "spark.hypercube.store="
                         + Files.createFile(folder.resolve("file")).resolve("store"));
     }

@@ -1,7 +1,6 @@
 package hypercube.gateway.server;
 
 import hypercube.gateway.ExitCode;
-import hypercube.gateway.Failure;
 import hypercube.gateway.access.Users;
 import hypercube.gateway.executors.ExecutorPool;
 import hypercube.gateway.internals.WebTab;
@@ -11,11 +10,13 @@ import hypercube.gateway.query.Workers;
 import hypercube.gateway.sql.DriverSettings;
 import hypercube.gateway.watchdog.Watchdog;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.error.CodedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.classic.SparkSession;
@@ -35,8 +36,10 @@ public final class Gateway {
         } catch (Throwable thrown) {
             thrown.printStackTrace();
             // Its supervisor quotes the last complaint in the log.
-            System.err.println(
-                    "Error: the gateway cannot start: " + Failure.of(thrown).message());
+            String cause = CodedException.in(thrown)
+                    .map(CodedException::reason)
+                    .orElse(ExceptionUtils.getRootCauseMessage(thrown));
+            System.err.println("Error: the gateway cannot start: " + cause);
         }
         // A driver cannot be started twice, and its shutdown hooks may wait for a cluster that it has lost.
         Runtime.getRuntime().halt(ExitCode.STOPPED);
