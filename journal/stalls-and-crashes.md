@@ -14,6 +14,8 @@ life. We looked for siblings by giving `cluster up` other settings that cannot w
 | A stack too small for executors to start | "Ready" after 35 s | Fails after 33 s, and names an executor's log |
 | A value that DataNodes refuse | Still waiting when we stopped it after 90 s | Fails after 17 s, with HDFS's own sentence |
 
+The old code was not run with the tests' own settings for gateways, a missing listener class and a store below a plain file.
+
 A gateway is now ready only after it has listed the store, planned a statement, and seen an executor start somewhere. We did not make
 it run a job: that would count as demand, and take executors from the busy gateway at each restart of the standby. It does not read
 a manifest either, since one damaged version would then keep every gateway down.

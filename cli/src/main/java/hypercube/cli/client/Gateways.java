@@ -129,15 +129,10 @@ public final class Gateways {
             change.accept(gateway);
             return null;
         });
-        remember(change);
-    }
-
-    /** Repeats, in every later session, a change that has been made to this one. */
-    public void remember(Consumer<Gateway> change) {
         setUp.add(change);
     }
 
-    /** As {@link #remember}, for something that only speeds queries up. A session for a trial goes without. */
+    /** Does something that only speeds queries up in every session that replaces this one, but not in a trial's. */
     public void rememberHint(Consumer<Gateway> hint) {
         hints.add(hint);
     }

@@ -75,8 +75,7 @@ final class Runner {
                 return gateways.whereAllowed(first, gateway -> runOnce(task, gateway, gateways));
             } catch (CodedException failed) {
                 if (failed.code() == ErrorCode.GATEWAY_UNAVAILABLE) {
-                    // Unlike a refusal this counts against the query, lest one that brings gateways down be run for
-                    // ever.
+                    // Unlike a refusal this counts against the query, so that none is run for ever.
                     throw new CodedException(ErrorCode.WORKERS_LOST, failed.reason());
                 } else if (failed.code() != ErrorCode.OUTPUT_EXISTS || !adopt(task, gateways)) {
                     throw failed;
