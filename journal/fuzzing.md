@@ -8,11 +8,15 @@ its author.
 
 ## The fuzzer
 
-`spark/src/test/java/hypercube/spark/fuzz` draws tables, a join, and settings, all from one seed. 600 seeds run in CI.
-For others:
+`spark/src/test/java/hypercube/spark/fuzz` draws tables, a query, and settings, all from one seed. CI runs 480 seeds in local mode
+and 160 on three executors of two cores. For others:
 
-    mvn test -Pfull -pl spark -am -Dtest=FuzzerTest -Dsurefire.failIfNoSpecifiedTests=false \
-        -Dfuzz.first=1000 -Dfuzz.count=100000        # -Dfuzz.rows=200000 for large tables, -Dcores=N
+    fuzzing/queries build
+    fuzzing/queries 1000 100000 8            # the first seed, the count and the threads
+    fuzzing/queries 1000 10000 8 3 2         # on 3 executors of 2 cores
+
+A quarter of the seeds draw one block over awkward types, as this section describes. The rest draw
+[nested queries](#the-wider-grammar), which came later; the seeds named before that section now give other cases.
 
 A case fails on a wrong multiset, an error, a fallback that is not an outer, semi or anti join, more rounds than the query
 needs, or rows shuffled outside 0.9 to 1.1 of the estimate. It is then shrunk and printed as SQL to paste into Spark.
@@ -136,6 +140,68 @@ Once each, on 6 threads of a busy machine, with equal results (`DataFramesTest` 
 ## Left as it is
 
 - One task that reads a partition of a join's RDD twice, as `rdd.zip(rdd)` does, fails. Cache the RDD first.
-- A condition that overflows on some pair of rows may raise its error in one order of joining and not in another, as in
-  Spark itself. The fuzzer counts such a query as undefined. Seed 17800787 was taken for a bug in our derived filters, but
-  the filter that overflows is one that Spark infers, and Spark's own plan raises the same error.
+
+## The wider grammar
+
+An audit found four wrong answers that over 300,000 fuzzed queries had not. The fuzzer aliased every column, put one block in one of
+eight fixed frames, ran in local mode, and let Spark overrule DuckDB. [The engine's side](meeting-spark.md) is told elsewhere.
+
+More frames would have held only the queries that we already knew. Instead every relation of the new grammar has a table's seven
+columns, and perhaps others or some twice, so any construct can be the input of any other: blocks, outer and semi joins, LATERAL,
+correlated and limited subqueries, WITH read twice, windows, set operations, groups and top-N. Keys may be sums of doubles in any
+order, or casts and remainders that another join guards. One query in five is run by another action than `collect`, such as a pivot, a
+cache, `randomSplit` or a write. The same property lets the shrinker put any relation in the place of one that contains it. Spark's validation of
+plan changes is on.
+
+**Who decides.** Spark's own plan is often wrong about orders and limits, so it may settle only what a *value* means. Nested queries
+therefore have only types that mean the same in both engines, and DuckDB alone decides their rows, their order, and the number and kind of
+their columns. The awkward types stay with the single blocks, where Spark still decides, but is now asked without the outer LIMIT.
+
+**Ties.** A subquery's LIMIT may cut through ties, and then several answers are right. Each row of such a query names the id that it is there
+for. DuckDB is told to break the ties in favour of those ids, and then of ids that give no rows, and its answer must equal ours. Any way to break
+ties is right, so this accepts no wrong answer; and if ours is one of the right answers, DuckDB gives it.
+
+**What is allowed, and why.**
+
+| Allowance | Reason |
+|---|---|
+| An error that Spark raises too, without the engine. All arithmetic errors count as one | The data may really be bad, and two plans may meet different bad rows first. The earlier excuse, that *some* order of joining would overflow, is gone |
+| Where DuckDB disagrees, it is asked again with its optimiser off, and that answer counts | Its optimiser gave 17 rows for 6 on a semi join under a top-N under another semi join. Spark and the unoptimised DuckDB both gave 6 |
+| A single block may be left to Spark if one of its conditions overflows on some rows | That is the engine's rule for errors in keys and filters |
+| A nested query, or any query on a cluster, may shuffle less than its estimate | A LIMIT may stop a join early, and an estimate may hold a reserve. More than 1.1 times still fails |
+| A nested query's rounds are not checked, and any of its inner joins may be left to Spark | Spark makes joins of its own from subqueries. Instead a run fails unless 90% of its blocks ran in the cube, each join that was left counting as a block. We see 97 to 98% |
+
+### On the code that was audited
+
+With the engine of `d5c2091`, 26 of the first 750 cases failed on three executors (seeds from 0), and 17 of the first 500 in local mode (seeds
+from 1000). So the seed, less the first, is the number of queries that it took. The queries are as the shrinker left them, without `WHERE TRUE`.
+
+| The audit's finding | Seed | Shrunk to | What happened |
+|---|---|---|---|
+| 1. A repeated column | 1351, local; first 1165 | `SELECT * FROM r0 t0 JOIN r0 t1k ON t1k.tag = t0.tag AND t1k.c NOT LIKE 'n%' JOIN (SELECT t.*, t.x FROM r0 t) t1 ON (t0.b IS NOT DISTINCT FROM t1.a) AND t1.tag >= CAST(t0.c AS BIGINT)` | The plan lost a column. Validation stops it before the garbage is read |
+| 2. A LIMIT through ties | 541, cluster; first 520, with a scalar subquery | `SELECT t1.id, t1.c AS v FROM r0 t0 JOIN r0 t1 ON t0.id = t1.id WHERE t1.id IN (SELECT id FROM (SELECT id, tag FROM (SELECT t.id, count(*) AS tag FROM r0 t GROUP BY t.id) u ORDER BY tag % 2 LIMIT 8) u)` | 7 rows for 8 |
+| 3. Top-N under projections | 203, cluster; failed in 2 runs of 4 | `SELECT t.tag, t.x - t.y BETWEEN 0 AND 5, t.* FROM (SELECT t.id, ..., t.tag FROM (SELECT t1.id, t1.* FROM r0 t0 JOIN r1 t1 ON t0.b = t1.a) t ORDER BY t.b DESC, t.id, ..., t.tag LIMIT 3) t` | Other rows |
+| 4. Sums of doubles | 1392, local; 341, cluster | `SELECT * FROM r0 t0 JOIN r0 t1 ON (t0.tag / 10) + (t0.x + t0.y) = (t1.tag / 10) + t1.y + t1.x` | 1 row for 2 |
+| 12. A join in LATERAL | 1223, local | `... FROM r1 t0 LEFT JOIN LATERAL (SELECT u0.* FROM r0 u0 JOIN r0 u1 ... WHERE u0.x < t0.x) t1 ON TRUE ...` | `explain` showed one block of two, and did not say so |
+| 14. A scalar subquery in a join's condition | 552, cluster | `SELECT * FROM r0 t0 JOIN (SELECT t1.* FROM r0 t0 JOIN r0 t1 ON t0.b = t1.a AND t1.tag <= t0.tag + (SELECT count(*) % 7 FROM r0 u0)) t1 ON t0.tag <> 0 AND t1.id = (20 % t0.tag)` | `PLAN_VALIDATION_FAILED` |
+| 15. A guarded cast | 1098, local; first 1085, a remainder | `SELECT t.tag FROM (SELECT t1.* FROM r0 t0 JOIN r0 t1k ON t1k.tag = t0.tag AND t1k.c NOT LIKE 'n%' JOIN r0 t1 ON t1.id = CAST(t0.c AS BIGINT)) t` | `CAST_INVALID_INPUT` |
+
+### What it found after those were mended
+
+| Bug | Effect | Test |
+|---|---|---|
+| An input is optimised twice, and the second time Spark pruned a column that an EXISTS compares | Internal error | `around.sql` |
+| `randomSplit` over a WITH that is computed once saw other partitions in each split | **Wrong answer**: 3 rows for 2 | `ActionsTest` |
+| Spark estimates that an OFFSET leaves no rows, and adaptive execution then drops a LIMIT above it | **Wrong answer**: 35 rows for 2 | `around.sql` |
+| Spark moves `u.a = t.a + 1`, or an equality with an implicit cast, above a correlated LIMIT | **Wrong answer**: 0 rows for 3 | `lateral.sql` |
+| Spark forgets a correlated LIMIT's sort if a key is not among the columns. Found by reading the plans of the last one | **Wrong answer** on a cluster | `ArbitraryChoicesTest` |
+
+The last three are Spark's own, and `--pairwise` still has them. The old fuzzer would have let Spark's agreement excuse them. We
+could have kept them out of the grammar, but an analyst would still have met them, so the extension now steers Spark around them. Our first try at
+the equality negated it twice, which Spark simplifies before it looks.
+
+The first four came from 3,000 queries in local mode and 2,000 on the cluster. Those runs cost 0.6 and 1.5 core-seconds a query, from a cold
+start on a machine with three times more work than cores; nearly all of it is Spark's.
+
+Not drawn: USING and NATURAL joins, whose stars the two engines order differently; ROLLUP; recursion; sums of doubles; views; and
+awkward types under the nested constructs.
