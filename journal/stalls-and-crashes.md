@@ -10,11 +10,10 @@ life. We looked for siblings by giving `cluster up` other settings that cannot w
 
 | Setting | Before | Now |
 |---|---|---|
+| A listener class that does not exist | "Ready" after 96 s, when each gateway had died five times | Fails, and names the class |
 | A store on a host that does not exist | "Ready" after 39 s. Nothing had touched the store | Fails after 50 s, with `UnknownHostException` |
 | A stack too small for executors to start | "Ready" after 35 s | Fails after 33 s, and names an executor's log |
 | A value that DataNodes refuse | Still waiting when we stopped it after 90 s | Fails after 17 s, with HDFS's own sentence |
-
-The old code was not run with the tests' own settings for gateways, a missing listener class and a store below a plain file.
 
 A gateway is now ready only after it has listed the store, planned a statement, and seen an executor start somewhere. We did not make
 it run a job: that would count as demand, and take executors from the busy gateway at each restart of the standby. It does not read
@@ -61,6 +60,10 @@ Two things showed only on a real cluster.
 - A query that fills the heap slowly keeps the gateway collecting for many seconds, and the client may leave before the crash. So
   the queries of a gateway that computes and does not answer are suspects already. We had expected such a gateway to stay silent, but it
   answered between two collections; hence the 10 s for which that suspicion lasts. No test forces this order of events.
+
+A night of seven queries, one of which exhausts the heap while it is checked, lost one gateway twice and the other never; the six
+others completed, in 61 s. `faults/run strike --seed 7 --machines 4 --cores 2 --transfers 1e5 --seconds 300`, with kills, freezes, isolation and
+power losses, kept every promise at a load average over 100. Its record has no stall, and no query that was suspected.
 
 We had also expected the stock client to send its query again and again. It waits for its gateway, finds that its session is gone,
 and gives up. It is the user or a scheduler who sends the query again, so a fingerprint must not depend on the session.

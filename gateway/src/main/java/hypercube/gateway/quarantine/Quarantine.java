@@ -131,7 +131,7 @@ public final class Quarantine {
                         .formatted(
                                 entry.gateway(),
                                 entry.cause(),
-                                term.minusSeconds(entry.ageSeconds()).toMinutes() + 1,
+                                (long) Math.ceil((term.toSeconds() - entry.ageSeconds()) / 60.0),
                                 fingerprint));
     }
 
