@@ -47,7 +47,10 @@ public record Failure(ErrorCode code, String message) {
 
     /** Whether the same request may succeed later, or at another gateway. */
     public boolean passing() {
-        return exitCode() == 3 || code == ErrorCode.SLACK_EXHAUSTED || code == ErrorCode.WORKERS_LOST;
+        return exitCode() == 3
+                || code == ErrorCode.SLACK_EXHAUSTED
+                || code == ErrorCode.SHARED_JOIN_FAILED
+                || code == ErrorCode.WORKERS_LOST;
     }
 
     public CodedException exception() {
@@ -76,6 +79,10 @@ public record Failure(ErrorCode code, String message) {
         if (cause instanceof InterruptedException
                 || text.matches("(?s).*\\[(OPERATION_CANCELED|SPARK_JOB_CANCELLED)].*")) {
             return found(ErrorCode.CANCELLED, "The query was cancelled.");
+        }
+        // Java tells ENOSPC from other failures to write only by the system's own words.
+        if (text.contains("No space left on device")) {
+            return found(ErrorCode.DISK_FULL, "A disk is full: " + firstLine(cause));
         }
         if (STORAGE.matcher(text).find()) {
             return found(ErrorCode.STORAGE_UNAVAILABLE, "Too few storage nodes answer: " + firstLine(cause));

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import hypercube.gateway.Failure;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
@@ -40,6 +41,10 @@ public final class Draft implements AutoCloseable {
         try {
             return new Draft(absolute, Files.createDirectory(nearest.resolve(PREFIX + UUID.randomUUID())));
         } catch (IOException unwritable) {
+            var failure = Failure.of(unwritable);
+            if (failure.code() == ErrorCode.DISK_FULL) {
+                throw failure.exception(unwritable);
+            }
             throw new CodedException(
                     ErrorCode.BAD_OPTION,
                     "Cannot write %s, since %s is not a writable folder.".formatted(target, nearest));

@@ -67,7 +67,8 @@ final class Patience {
         return Optional.ofNullable(halt);
     }
 
+    /** A query may itself be too large for the disks, and must then neither be tried for ever nor halt the night. */
     private static boolean isRefusal(Failure failure) {
-        return failure.exitCode() == ErrorCode.TOO_FEW_WORKERS.exitCode();
+        return failure.exitCode() == ErrorCode.TOO_FEW_WORKERS.exitCode() && failure.code() != ErrorCode.DISK_FULL;
     }
 }

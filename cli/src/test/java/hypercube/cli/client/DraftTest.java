@@ -3,6 +3,7 @@ package hypercube.cli.client;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -22,6 +23,18 @@ class DraftTest {
             draft.append("rows", new byte[1]);
         }
         assertArrayEquals(new String[0], folder.toFile().list());
+    }
+
+    /** The disk has no inode to spare, so that even a folder cannot be made. Needs the right to mount. */
+    @Test
+    void aFullDiskIsNoBadOption() throws Exception {
+        assumeTrue(run("mount", "-t", "tmpfs", "-o", "nr_inodes=1", "tmpfs", folder.toString()) == 0);
+        try {
+            var full = assertThrows(CodedException.class, () -> Draft.of(folder.resolve("out")));
+            assertEquals(ErrorCode.DISK_FULL, full.code());
+        } finally {
+            assertEquals(0, run("umount", folder.toString()));
+        }
     }
 
     @Test
@@ -47,5 +60,9 @@ class DraftTest {
                     assertThrows(CodedException.class, second::publish).code());
         }
         assertArrayEquals(new String[] {"first"}, target.toFile().list());
+    }
+
+    private static int run(String... command) throws IOException, InterruptedException {
+        return new ProcessBuilder(command).start().waitFor();
     }
 }

@@ -17,7 +17,16 @@ class PatienceTest {
     private final Patience patience = new Patience(Duration.ofSeconds(60), () -> now);
 
     @ParameterizedTest
-    @CsvSource({"BAD_SQL, 1", "FORBIDDEN, 1", "CANCELLED, 1", "FAILED, 3", "SLACK_EXHAUSTED, 6", "WORKERS_LOST, 6"})
+    @CsvSource({
+        "BAD_SQL, 1",
+        "FORBIDDEN, 1",
+        "CANCELLED, 1",
+        "FAILED, 3",
+        "SLACK_EXHAUSTED, 6",
+        "SHARED_JOIN_FAILED, 6",
+        "WORKERS_LOST, 6",
+        "DISK_FULL, 6"
+    })
     void aQuerysOwnFailuresAreBoundedAndHaltNothing(ErrorCode code, int tries) {
         assertEquals(tries, triesUntilGivenUp(code, () -> {}));
         assertTrue(patience.halt().isEmpty());

@@ -6,6 +6,7 @@ public enum ErrorCode {
     FAILED(1),
     CANCELLED(1),
     SLACK_EXHAUSTED(1),
+    SHARED_JOIN_FAILED(1),
     WORKERS_LOST(1),
     CORRUPT_STORE(1),
     DAEMON_CRASHED(1),
@@ -30,6 +31,7 @@ public enum ErrorCode {
     GATEWAY_UNAVAILABLE(3),
     CLUSTER_NOT_READY(3),
     LIMIT_REACHED(3),
+    DISK_FULL(3),
     TABLE_CHANGED(3),
     QUERY_SUSPECTED(3),
 
