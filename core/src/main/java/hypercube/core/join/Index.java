@@ -34,8 +34,8 @@ public final class Index {
     private final char[][] prints;
 
     /** Indexes those of the rows that serve the atom, by radix: each partition fits the cache, and is ordered there. */
-    Index(Rows input, int atom, Shape shape) {
-        var partitions = new Partitions(input, atom, shape);
+    Index(Rows input, int atom, Shape shape, Cores cores) {
+        var partitions = new Partitions(input, atom, shape, cores);
         this.input = input;
         this.shape = shape;
         this.lanes = partitions.lanes;
@@ -44,8 +44,8 @@ public final class Index {
         this.partitionStarts = partitions.starts;
         var distinct = new AtomicInteger();
         if (shape.sortedLanes() > 0) {
-            Cores.stretches(partitionStarts.length - 1, rows.length, (first, last) -> {
-                var sorter = new PartitionSorter(shape, lanes, rows);
+            cores.stretches(partitionStarts.length - 1, rows.length, (first, last) -> {
+                var sorter = new PartitionSorter(shape, lanes, rows, cores.stopIfCancelled());
                 for (int partition = first; partition < last; partition++) {
                     distinct.addAndGet(sorter.sort(partitionStarts[partition], partitionStarts[partition + 1]));
                 }
@@ -53,7 +53,7 @@ public final class Index {
         }
         this.firstKeys = shape.sortedKeys() == 0 || shape.division() != null
                 ? null
-                : new KeyTable(lanes[0], partitionStarts, distinct.get());
+                : new KeyTable(lanes[0], partitionStarts, distinct.get(), cores);
         this.weightsBefore = input.weights() == null ? null : new long[rows.length + 1];
         if (weightsBefore != null) {
             Arrays.setAll(weightsBefore, at -> at == 0 ? 0 : weightsBefore[at - 1] + input.weight(rows[at - 1]));
@@ -117,7 +117,7 @@ public final class Index {
         if (prints[lane] == null) {
             char[] made = new char[rows.length + Sieve.STRIDE];
             long[] keys = lanes[lane];
-            Cores.stretches(keys.length, keys.length, (from, to) -> {
+            Cores.UNCANCELLABLE.stretches(keys.length, keys.length, (from, to) -> {
                 for (int at = from; at < to; at++) {
                     made[at] = Sieve.print(keys[at]);
                 }

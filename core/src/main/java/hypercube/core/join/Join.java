@@ -1,6 +1,7 @@
 package hypercube.core.join;
 
 import hypercube.core.query.Query;
+import hypercube.core.tile.Cores;
 import hypercube.core.tile.Rows;
 import java.util.Arrays;
 import java.util.List;
@@ -25,13 +26,16 @@ public final class Join {
         /** Makes the test of one of the query's conditions, on the rows that the cursors stand on. */
         BooleanSupplier condition(int condition, Cursor[] cursors);
 
-        /** Called every so often, also while nothing is found. It may throw to stop the join. */
+        /** Called every so often, also while nothing is found. The host may let other work go first. */
         void pulse();
+
+        /** Throws if the join is no longer wanted. It is called very often and from any thread, so it must be cheap. */
+        void stopIfCancelled();
     }
 
     /** An atom's rows in a region. Its indexes are built on demand, and may be shared with other atoms and threads. */
     public interface Input {
-        Rows rows();
+        Rows rows(Cores cores);
 
         /** Whether the atom reads the same kind of tile, and so these rows too in some region. */
         boolean isSharedWith(int atom);
@@ -42,6 +46,7 @@ public final class Join {
     private final Query query;
     private final JoinOrder order;
     private final Host host;
+    private final Cores cores;
     private final Trie[] tries;
     private final Shapes shapes;
     private final Nest nest;
@@ -54,6 +59,7 @@ public final class Join {
         this.query = query;
         this.order = order;
         this.host = host;
+        this.cores = new Cores(host::stopIfCancelled);
         this.shapes = Shapes.of(query, order);
         this.tries = IntStream.range(0, query.size())
                 .mapToObj(atom -> new Trie(atom, shapes.byAtom().get(atom)))
@@ -78,6 +84,7 @@ public final class Join {
 
     /** For those who prepare its inputs at length. */
     public void pulse() {
+        host.stopIfCancelled();
         host.pulse();
     }
 
@@ -125,18 +132,19 @@ public final class Join {
     }
 
     private Index index(Input input, int atom) {
-        Rows rows = input.rows();
+        Rows rows = input.rows(cores);
         boolean servesAll = rows.masks() == null;
         boolean borrows =
                 atom == shapes.first() && servesAll && shapes.twin() >= 0 && input.isSharedWith(shapes.twin());
         Shape shape = shapes.byAtom().get(borrows ? shapes.twin() : atom);
-        return input.index(List.of(shape, servesAll ? -1 : atom), () -> new Index(rows, atom, shape));
+        return input.index(List.of(shape, servesAll ? -1 : atom), () -> new Index(rows, atom, shape, cores));
     }
 
     private boolean nextBatch() {
         output.current = 0;
         output.reset();
         while (depth >= 0) {
+            host.stopIfCancelled();
             if (--untilPulse < 0) {
                 untilPulse = BATCHES_BETWEEN_PULSES;
                 host.pulse();

@@ -23,14 +23,14 @@ final class KeyTable {
     /**
      * @param starts of partitions by the keys' high bits. Each fills its own section of the table, which fits the cache.
      */
-    KeyTable(long[] keys, int[] starts, int distinct) {
+    KeyTable(long[] keys, int[] starts, int distinct, Cores cores) {
         int partitions = starts.length - 1;
         int section = 2 * distinct / partitions + 1;
         capacity = section * partitions;
         table = new long[2 * capacity];
         Queue<Long> overflow = new ConcurrentLinkedQueue<>();
         var crowded = new AtomicBoolean();
-        Cores.stretches(partitions, keys.length, (first, last) -> {
+        cores.stretches(partitions, keys.length, (first, last) -> {
             int[] runs = new int[0];
             for (int partition = first; partition < last; partition++) {
                 int rows = starts[partition + 1] - starts[partition];

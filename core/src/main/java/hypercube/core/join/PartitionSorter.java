@@ -15,6 +15,7 @@ final class PartitionSorter {
     private final Shape shape;
     private final long[][] lanes;
     private final int[] rows;
+    private final Runnable stopIfCancelled;
     private final int[] starts = new int[(1 << PRESORT_BITS) + 1];
 
     /** Each holds a group's number, from 1, or 0. */
@@ -25,10 +26,11 @@ final class PartitionSorter {
     private int[] order = {};
     private long[] words = {};
 
-    PartitionSorter(Shape shape, long[][] lanes, int[] rows) {
+    PartitionSorter(Shape shape, long[][] lanes, int[] rows, Runnable stopIfCancelled) {
         this.shape = shape;
         this.lanes = lanes;
         this.rows = rows;
+        this.stopIfCancelled = stopIfCancelled;
     }
 
     /** Returns how many first keys differ. */
@@ -157,7 +159,7 @@ final class PartitionSorter {
         for (int i = from; i < to; i++) {
             words[i] = held[order[i]];
         }
-        Sorted.sort(words, order, from, to);
+        Sorted.sort(words, order, from, to, stopIfCancelled);
         for (int start = from, end; start < to && needsSorting(lane + 1, to - start); start = end) {
             end = Sorted.endOfRun(words, start, to);
             if (needsSorting(lane + 1, end - start)) {

@@ -26,7 +26,7 @@ final class Partitions {
     /** By segment and partition: first how many rows, and then where they go. */
     private final int[][] targets;
 
-    Partitions(Rows input, int atom, Shape shape) {
+    Partitions(Rows input, int atom, Shape shape, Cores cores) {
         this.input = input;
         this.atom = atom;
         this.shape = shape;
@@ -36,7 +36,7 @@ final class Partitions {
         int segments = (input.size() + SEGMENT_ROWS - 1) / SEGMENT_ROWS;
         partitionOf = new short[input.size()];
         targets = new int[segments][count];
-        Cores.stretches(segments, input.size(), (first, last) -> new Dealer().classify(first, last));
+        cores.stretches(segments, input.size(), (first, last) -> new Dealer().classify(first, last));
 
         starts = new int[count + 1];
         int size = 0;
@@ -50,8 +50,8 @@ final class Partitions {
         }
         rows = new int[size];
         lanes = new long[shape.copied()][];
-        Cores.each(lanes.length, size, lane -> lanes[lane] = new long[rows.length]);
-        Cores.stretches(segments, input.size(), (first, last) -> new Dealer().deal(first, last));
+        cores.each(lanes.length, size, lane -> lanes[lane] = new long[rows.length]);
+        cores.stretches(segments, input.size(), (first, last) -> new Dealer().deal(first, last));
     }
 
     /** One thread's work on one segment after another. */

@@ -37,8 +37,9 @@ final class Sorted {
     }
 
     /** A three-way quicksort, since the JDK has none that carries a second array along. */
-    static void sort(long[] words, int[] order, int from, int to) {
+    static void sort(long[] words, int[] order, int from, int to, Runnable stopIfCancelled) {
         while (to - from > INSERTION_SORT_ROWS) {
+            stopIfCancelled.run();
             long pivot = words[from + Hash.range(Hash.route(31L * from + to), to - from)];
             int less = from;
             int more = to;
@@ -52,10 +53,10 @@ final class Sorted {
                 }
             }
             if (less - from < to - more) {
-                sort(words, order, from, less);
+                sort(words, order, from, less, stopIfCancelled);
                 from = more;
             } else {
-                sort(words, order, more, to);
+                sort(words, order, more, to, stopIfCancelled);
                 to = less;
             }
         }

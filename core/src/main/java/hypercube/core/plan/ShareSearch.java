@@ -1,6 +1,7 @@
 package hypercube.core.plan;
 
 import java.util.Arrays;
+import java.util.concurrent.CancellationException;
 
 /**
  * The shares optimiser: the integer shares that leave the busiest cell the fewest rows.
@@ -30,8 +31,15 @@ final class ShareSearch {
     private double bestLoad;
     private long steps;
 
-    /** @param caps the largest share that each dimension may have */
+    /**
+     * Planning is a long series of these searches, so this is where it notices that its thread has been interrupted.
+     *
+     * @param caps the largest share that each dimension may have
+     */
     static Shares best(Facts facts, Layout layout, int cells, int[] caps) {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new CancellationException("Planning was interrupted");
+        }
         var search = new ShareSearch(facts, layout, cells, caps);
         double[] rows = new double[search.parties];
         Arrays.setAll(rows, party -> facts.rows(layout.parties().get(party).atoms()));

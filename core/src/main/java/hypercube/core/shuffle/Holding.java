@@ -1,5 +1,6 @@
 package hypercube.core.shuffle;
 
+import hypercube.core.join.Join;
 import hypercube.core.route.Region;
 import hypercube.core.tile.Block;
 import hypercube.core.tile.BlockHeader;
@@ -126,7 +127,7 @@ public final class Holding implements AutoCloseable {
     }
 
     /** Gives back the memory of the unpacked tiles, and keeps the packed ones. */
-    private void rest() {
+    public synchronized void rest() {
         memory.release(sharedBytes);
         sharedBytes = 0;
         shared = null;
@@ -191,19 +192,33 @@ public final class Holding implements AutoCloseable {
      * Where all threads keep what they unpack, if there is memory for these regions; otherwise null. It is worth
      * waiting a while for other cells to finish, since without it every slice unpacks the cell for itself.
      */
-    synchronized Map<List<Integer>, Unpacked> shared(List<Region> regions) throws InterruptedException {
-        long bytes = shared == null ? unpackedBytes(regions) : 0;
-        while (shared == null) {
-            if (memory.tryReserve(bytes)) {
-                sharedBytes = bytes;
-                shared = new HashMap<>();
-            } else if (bytes + Math.max(packedBytes, manifest.bytes()) > memory.limit() || waits++ >= MAX_WAITS) {
-                break;
-            } else {
-                wait(WAIT_MILLIS);
-            }
+    Map<List<Integer>, Unpacked> shared(List<Region> regions, Join join) throws InterruptedException {
+        long bytes = bytesToShare(regions);
+        while (awaitRoomToShare(bytes)) {
+            join.pulse();
         }
-        return shared;
+        synchronized (this) {
+            return shared;
+        }
+    }
+
+    private synchronized long bytesToShare(List<Region> regions) {
+        return shared == null ? unpackedBytes(regions) : sharedBytes;
+    }
+
+    /** Returns whether it has waited, and should be asked again. */
+    private synchronized boolean awaitRoomToShare(long bytes) throws InterruptedException {
+        if (shared == null && memory.tryReserve(bytes)) {
+            sharedBytes = bytes;
+            shared = new HashMap<>();
+        }
+        if (shared != null
+                || bytes + Math.max(packedBytes, manifest.bytes()) > memory.limit()
+                || waits++ >= MAX_WAITS) {
+            return false;
+        }
+        wait(WAIT_MILLIS);
+        return true;
     }
 
     /** A region's inputs, taken from {@code unpacked} or added to it. */

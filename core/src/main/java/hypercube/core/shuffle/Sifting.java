@@ -8,6 +8,7 @@ import hypercube.core.query.Atom;
 import hypercube.core.route.Region;
 import hypercube.core.survey.KeyFilter;
 import hypercube.core.tile.Block;
+import hypercube.core.tile.Cores;
 import hypercube.core.tile.Hash;
 import hypercube.core.tile.Picker;
 import java.util.ArrayList;
@@ -115,7 +116,9 @@ final class Sifting {
             for (Atom.Key key : join.query().atom(atom).keys()) {
                 long holders = join.query().holders(key.variable());
                 if (inner.stream().anyMatch(loop -> (holders >>> loop.atom & 1) != 0)) {
-                    within.put(key.variable(), KeyFilter.of(batch.rows().words(key.column())));
+                    within.put(
+                            key.variable(),
+                            KeyFilter.of(batch.rows(Cores.UNCANCELLABLE).words(key.column())));
                 }
             }
             return within;

@@ -28,7 +28,7 @@ public final class SliceRun implements AutoCloseable {
         this.regions = slice.cell().regions().iterator();
         boolean mustSift = join.order().division().sifted();
         var shared =
-                mustSift || slice.isPiece() ? null : holding.shared(slice.cell().regions());
+                mustSift || slice.isPiece() ? null : holding.shared(slice.cell().regions(), join);
         if (shared != null) {
             unpacked = shared;
             return;

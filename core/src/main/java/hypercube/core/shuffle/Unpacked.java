@@ -5,34 +5,36 @@ import hypercube.core.join.Join;
 import hypercube.core.query.Query;
 import hypercube.core.tile.Block;
 import hypercube.core.tile.BlockReader;
+import hypercube.core.tile.Cores;
 import hypercube.core.tile.Rows;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Blocks as the join reads them. The first thread to need their rows or an index makes it for all. */
 final class Unpacked implements Join.Input {
-    private final Supplier<Rows> source;
+    private final Function<Cores, Rows> source;
     private final long atoms;
     private final Map<Object, Index[]> indexes = new ConcurrentHashMap<>();
     private Rows rows;
 
     Unpacked(List<Block> blocks, Cargo cargo) {
-        this.source = () -> BlockReader.read(blocks, cargo.columns(), cargo.atoms());
+        this.source = cores -> BlockReader.read(blocks, cargo.columns(), cargo.atoms(), cores);
         this.atoms = cargo.atoms();
     }
 
     /** Rows that were picked for one atom. */
     Unpacked(Rows rows, int atom) {
-        this.source = () -> rows;
+        this.source = cores -> rows;
         this.atoms = 1L << atom;
     }
 
     @Override
-    public synchronized Rows rows() {
+    public synchronized Rows rows(Cores cores) {
         if (rows == null) {
-            rows = source.get();
+            rows = source.apply(cores);
         }
         return rows;
     }

@@ -25,6 +25,11 @@ public final class BlockReader {
 
     /** The rows of all these blocks, which hold the given columns for the given atoms. */
     public static Rows read(List<Block> blocks, int[] columns, long atoms) {
+        return read(blocks, columns, atoms, Cores.UNCANCELLABLE);
+    }
+
+    /** The same for so many blocks that the work may have to be cancelled. */
+    public static Rows read(List<Block> blocks, int[] columns, long atoms, Cores cores) {
         int[] firstRows = new int[blocks.size() + 1];
         int[] firstBytes = new int[blocks.size() + 1];
         long commonMask = atoms;
@@ -43,14 +48,14 @@ public final class BlockReader {
         long[] weights = weighted ? new long[size] : null;
         byte[] heap = new byte[firstBytes[blocks.size()]];
         long[][] words = new long[columns.length][];
-        Cores.each(columns.length, size, i -> words[i] = new long[size]);
+        cores.each(columns.length, size, i -> words[i] = new long[size]);
         boolean[][] nulls = new boolean[columns.length][];
         for (int i = 0; i < columns.length; i++) {
             nulls[i] = (nullable >>> i & 1) == 0 ? null : new boolean[size];
         }
         boolean[] heaped = new boolean[columns.length];
 
-        Cores.each(blocks.size(), size, block -> {
+        cores.each(blocks.size(), size, block -> {
             try {
                 var reader = new BlockReader(blocks.get(block), firstRows[block]);
                 reader.unpack(masks);

@@ -75,6 +75,9 @@ public final class Executor implements Join.Host, Memory {
     public void pulse() {}
 
     @Override
+    public void stopIfCancelled() {}
+
+    @Override
     public boolean tryReserve(long bytes) {
         boolean granted = bytes <= memoryBytes - reservedBytes;
         reservedBytes += granted ? bytes : 0;

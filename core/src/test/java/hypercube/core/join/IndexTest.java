@@ -2,13 +2,17 @@ package hypercube.core.join;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.tile.Column;
+import hypercube.core.tile.Cores;
 import hypercube.core.tile.Hash;
 import hypercube.core.tile.Rows;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -26,11 +30,21 @@ class IndexTest {
             List.of(),
             null);
 
+    /** With three keys, nearly all of the work is the sorting of three partitions. */
+    @Test
+    void canBeCancelledWhileItSortsOneLargePartition() {
+        var checks = new AtomicInteger();
+        var cores = new Cores(() -> {
+            if (checks.incrementAndGet() > 1000) throw new CancellationException();
+        });
+        assertThrows(CancellationException.class, () -> new Index(draw(3), ATOM, SHAPE, cores));
+    }
+
     @Test
     void findsEachKeysRowsInOrder() {
         for (int keys : new int[] {3, 20_000, 2_000_000}) {
             Rows rows = draw(keys);
-            var index = new Index(rows, ATOM, SHAPE);
+            var index = new Index(rows, ATOM, SHAPE, Cores.UNCANCELLABLE);
             int[] served = IntStream.range(0, ROWS)
                     .filter(row -> rows.masks()[row] >> ATOM != 0)
                     .toArray();
@@ -73,7 +87,8 @@ class IndexTest {
                 .mapToLong(row -> scrambledTo(wanted[row * 7 % count]))
                 .toArray();
         var column = new Column(keys, null, null);
-        var index = new Index(new Rows(keys.length, new Column[] {column, column, column}), ATOM, SHAPE);
+        var index = new Index(
+                new Rows(keys.length, new Column[] {column, column, column}), ATOM, SHAPE, Cores.UNCANCELLABLE);
         long[] ranges = new long[wanted.length];
         index.firstKeys.lookUp(wanted, wanted.length, ranges, new int[wanted.length]);
         for (int key = 0; key < wanted.length; key++) {

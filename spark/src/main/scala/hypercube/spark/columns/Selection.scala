@@ -34,8 +34,12 @@ final case class Selection(atoms: Int, filters: Map[Int, Filters], columns: Seq[
   }
 }
 
-/** Applies a selection. It holds generated code, so each thread needs its own. */
-final class Selector(selection: Selection) {
+/**
+ * Applies a selection. It holds generated code, so each thread needs its own.
+ *
+ * @param stopIfCancelled is called between rows, since a user's function may take long over each
+ */
+final class Selector(selection: Selection, stopIfCancelled: () => Unit) {
   private val predicates = mutable.Map.empty[Expression, BasePredicate]
   private val projections = mutable.Map.empty[Expression, UnsafeProjection]
 
@@ -70,6 +74,7 @@ final class Selector(selection: Selection) {
         yield new Computation(column, made.value, rows, whole.union(made.users), rows.size - from)
     var to = if (computations.isEmpty) rows.size else from
     while (to < rows.size && !computations.exists(_.packer.isHeapFull)) {
+      stopIfCancelled()
       val end = math.min(rows.size, to + Selector.StepRows)
       computations.foreach(_.add(to, end))
       to = end
@@ -95,7 +100,7 @@ final class Selector(selection: Selection) {
   private def keep(rows: Rows, bits: Array[Long], condition: Expression): Array[Long] = {
     val predicate = predicates.getOrElseUpdate(condition, Generated.predicate(unshared(condition)))
     val row = new RowsRow(rows)
-    marking(Bits.keep(bits, at => predicate.eval(row.at(at))))
+    Bits.keep(bits, at => { stopIfCancelled(); marking(predicate.eval(row.at(at))) })
   }
 
   /** Spark gives each task its own copy, so its expressions keep state, such as a lambda's variable, and do not say so. */

@@ -7,12 +7,15 @@ import scala.collection.mutable
 import hypercube.core.query.Query
 import hypercube.core.tile.{Chunk, Rows}
 import hypercube.spark.columns.Selector
+import org.apache.spark.TaskContext
+import org.apache.spark.sql.hypercube.Scheduler
 
 /** A chunk as an earlier pass of the round left it, and the restrictions that it has been through. */
 private final case class Narrowed(chunk: Chunk, applied: Set[Int])
 
 /** Gives one thread the chunks of an errand's splits, selected and narrowed by the key filters so far. */
 private final class ChunkReader(errand: Errand, round: RoundSite, cache: SplitCache) {
+  private val task = Option(TaskContext.get())
   private val selectors = mutable.Map.empty[Int, Selector]
 
   def cached(split: Int): Option[Iterator[Chunk]] = {
@@ -68,7 +71,12 @@ private final class ChunkReader(errand: Errand, round: RoundSite, cache: SplitCa
   }
 
   private def select(source: Int, rows: Rows): Iterator[Chunk] =
-    selectors.getOrElseUpdate(source, new Selector(errand.readings(source).selection))(rows)
+    selectors.getOrElseUpdate(source, new Selector(errand.readings(source).selection, stopIfCancelled _))(rows)
+
+  private def stopIfCancelled(): Unit = {
+    round.stopIfDropped()
+    task.foreach(Scheduler.stopIfKilled)
+  }
 
   private def once(source: Int, chunk: Chunk): Chunk = narrow(source, Narrowed(chunk, Set.empty)).chunk
 
@@ -76,7 +84,7 @@ private final class ChunkReader(errand: Errand, round: RoundSite, cache: SplitCa
     remember(source, chunk, narrow(source, recall(source, chunk).getOrElse(Narrowed(chunk, Set.empty))))
 
   private def narrow(source: Int, before: Narrowed): Narrowed = {
-    round.stopIfDropped()
+    stopIfCancelled()
     errand.restrictions.zipWithIndex.foldLeft(before) {
       case (Narrowed(chunk, applied), (Restriction(atom, column, filter), index))
           if !applied(index) && Query.has(errand.pass.atoms & errand.query.readers(source), atom) =>

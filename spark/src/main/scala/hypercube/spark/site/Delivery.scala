@@ -61,19 +61,21 @@ private final class Delivery(val holding: Holding, site: Site, round: RoundSite,
     }
   }
 
-  private def isComplete(task: TaskContext): Boolean = synchronized {
-    if (!verified && arrived.cardinality == splits) {
-      try holding.verify()
-      catch {
-        case mismatch: CorruptBlockException =>
-          spoiled = true
-          round.locate(task.taskAttemptId(), round.outputs.map(_.id -> mismatch.getMessage).toMap, new BitSet)
-          throw mismatch
+  private def isComplete(task: TaskContext): Boolean =
+    try
+      synchronized {
+        if (!verified && arrived.cardinality == splits) {
+          holding.verify()
+          verified = true
+        }
+        verified
       }
-      verified = true
+    catch {
+      case mismatch: CorruptBlockException =>
+        spoiled = true
+        round.locate(task.taskAttemptId(), round.outputs.map(_.id -> mismatch.getMessage).toMap, new BitSet)
+        throw mismatch
     }
-    verified
-  }
 
   private def missing: BitSet = synchronized {
     val missing = new BitSet
@@ -155,6 +157,7 @@ private final class Delivery(val holding: Holding, site: Site, round: RoundSite,
     }
 
     private def receive(output: Output, piece: Try[Array[Byte]]): Unit = pending.get(output.id).foreach { open =>
+      Scheduler.stopIfKilled(task)
       piece match {
         case Failure(cause) => discard(open, Some(cause))
         case Success(bytes) =>

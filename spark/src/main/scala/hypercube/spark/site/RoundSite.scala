@@ -69,10 +69,15 @@ final class RoundSite private[site] (val id: Int, site: Site) {
       (answer, next)
     }
 
-  /** The lot stays, so that the failed attempt's slices can be redone without fetching it again. */
-  private[site] def abandon(lot: Int): Unit = synchronized {
-    lots(lot).keep = true
-    leave(lot)
+  /**
+   * The lot stays, so that the failed attempt's slices can be redone without fetching it again. A task that was killed
+   * does not stop to move it to disk, since its query has most likely ended.
+   */
+  private[site] def abandon(lot: Int, wasKilled: Boolean): Unit = synchronized {
+    val held = lots(lot)
+    held.keep = true
+    held.users -= 1
+    if (wasKilled && held.users == 0 && isWanted(held)) held.delivery.holding.rest() else tidy(lot)
   }
 
   private[site] def leave(lot: Int): Unit = synchronized {
@@ -86,9 +91,11 @@ final class RoundSite private[site] (val id: Int, site: Site) {
     synchronized(lots.keys.toSeq.foreach(tidy))
   }
 
+  private def isWanted(held: Held): Boolean = held.keep && !dropped && !held.delivery.isSpoiled
+
   private def tidy(lot: Int): Unit = {
     val held = lots(lot)
-    if (held.users == 0 && held.keep && !dropped && !held.delivery.isSpoiled) Try(held.delivery.holding.shelve())
+    if (held.users == 0 && isWanted(held)) Try(held.delivery.holding.shelve())
     else if (held.users == 0) lots.remove(lot).foreach(_.delivery.holding.close())
   }
 }

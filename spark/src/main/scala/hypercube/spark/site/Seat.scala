@@ -66,6 +66,7 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
   task.addTaskCompletionListener[Unit](_ => finish())
 
   override def hasNext: Boolean = {
+    stopIfCancelled()
     while (!done && !rows.hasNext) nextSlice()
     !done
   }
@@ -75,16 +76,16 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
   override def condition(condition: Int, cursors: Array[Cursor]): BooleanSupplier = {
     val tested = new TupleRow(joining.tuples.fields, cursors)
     lazy val predicate = Generated.predicate(joining.tuples.conditions(condition))
-    () => predicate.eval(tested)
+    () => { stopIfCancelled(); predicate.eval(tested) }
   }
 
-  override def pulse(): Unit = {
-    Scheduler.stopIfKilled(task)
-    site.giveWay()
-  }
+  override def pulse(): Unit = site.giveWay()
+
+  override def stopIfCancelled(): Unit = Scheduler.stopIfKilled(task)
 
   @tailrec private def nextSlice(): Unit = {
     closeSlice()
+    stopIfCancelled()
     pulse()
     val (answer, delivery) = round.claim(attempt, task.stageId(), lot, fetchMillis)(open)
     fetchMillis = 0
@@ -128,7 +129,7 @@ final class Seat(joining: Joining, scan: RDD[Rows], index: Int, task: TaskContex
     closeSlice()
     if (task.isFailed() || task.isInterrupted()) {
       val worked = lot.isDefined
-      lot.foreach(round.abandon)
+      lot.foreach(round.abandon(_, task.isInterrupted()))
       // If this does not get through, the driver finds out from the scheduler.
       Try(site.ask[Any](round.id, Request.Failed(attempt, failure.filter(_ => worked).map(Wire.write))))
     } else {
