@@ -9,7 +9,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 
@@ -18,6 +21,7 @@ public record Spool(Path root) {
     private static final int CHUNK_BYTES = 8 << 20;
     private static final Pattern NOT_PLAIN = Pattern.compile("/\\.{0,2}/|:");
     private static final Duration KEPT = Duration.ofDays(1);
+    private static final Duration TASKS_STOP = Duration.ofSeconds(2);
 
     /** A folder for one run's attempts, even if the query's id has been used before. */
     public Path scratch(String user, String id) {
@@ -29,6 +33,13 @@ public record Spool(Path root) {
             Disk.of(root).delete(part(user, id, i), false);
             Disk.rename(result.parts().get(i), part(user, id, i));
         }
+    }
+
+    /** Deletes, in the background, what a run that failed has written. What stays behind is left to the sweep. */
+    public void discard(Path scratch) {
+        CompletableFuture.runAsync(
+                () -> Failable.run(() -> Disk.of(root).delete(scratch, true)),
+                CompletableFuture.delayedExecutor(TASKS_STOP.toMillis(), TimeUnit.MILLISECONDS));
     }
 
     /** The next chunk of a part; empty at its end. */

@@ -122,9 +122,15 @@ final class QueryProcedures {
     private static Answer handOver(Call call, Run run, Dataset<Row> query) throws Exception {
         var spool = call.desk().spool();
         String id = run.query().request().id();
-        Result result = result(run, query, spool.scratch(call.user().name(), id));
-        spool.keep(call.user().name(), id, result);
-        return Answer.row(RUN_COLUMNS, report(run), result.head());
+        Path scratch = spool.scratch(call.user().name(), id);
+        try {
+            Result result = result(run, query, scratch);
+            spool.keep(call.user().name(), id, result);
+            return Answer.row(RUN_COLUMNS, report(run), result.head());
+        } catch (Exception failure) {
+            spool.discard(scratch);
+            throw failure;
+        }
     }
 
     private static Preview preview(Run run, Dataset<Row> query, int maxRows) throws InterruptedException {
