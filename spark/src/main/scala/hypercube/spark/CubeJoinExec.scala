@@ -3,7 +3,8 @@ package hypercube.spark
 import hypercube.spark.columns.InputEvaluationException
 import hypercube.spark.family.Family
 import hypercube.spark.recognise.{Block, CubeJoin, Materialized, SharedSubplan, Totals}
-import hypercube.spark.round.Round
+import hypercube.spark.round.{Progress, Round}
+import hypercube.spark.scope.QueryScopes
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -17,15 +18,18 @@ import org.apache.spark.sql.hypercube.Plans
 final case class CubeJoinExec(output: Seq[Attribute], @transient block: Block, totals: Option[Totals])(
     @transient private val fallback: LogicalPlan)
     extends LeafExecNode {
-  @transient private lazy val joined = {
+  @transient private lazy val joined = QueryScopes.of(sparkContext).inQuery { scope =>
     val tuning = Settings.tuning(conf).copy(expectedRounds = Family.rounds(session))
     val audience = Watches.current(session).getOrElse(Watches.begin(session)).audience
-    Family.output(session, block, totals, tuning, audience).getOrElse {
-      val round = new Round(session, block, tuning)
-      try round.run(totals, audience)
+    Family.output(session, scope, block, totals, tuning, audience).getOrElse {
+      val progress = new Progress(block.round)
+      try
+        QueryScopes
+          .of(sparkContext)
+          .attempt(scope)(new Round(session, _, block, tuning, progress).run(totals, audience))
       catch {
         case InputEvaluationException() =>
-          audience.forget(round.progress)
+          audience.forget(progress)
           Plans.resume(session, fallback).executedPlan.execute()
       }
     }

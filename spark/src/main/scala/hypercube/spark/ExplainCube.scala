@@ -5,8 +5,9 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.{BlockEstimate, Estimate}
 import hypercube.spark.columns.InputEvaluationException
-import hypercube.spark.recognise.{CubeJoin, Materialized, Repeatability, SharedSubplan}
-import hypercube.spark.round.Round
+import hypercube.spark.recognise.{Block, CubeJoin, Materialized, Repeatability, SharedSubplan}
+import hypercube.spark.round.{Progress, Round}
+import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.{Row, SparkSession, classic}
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.{Command, Join, LogicalPlan, UnionLoop}
@@ -36,6 +37,11 @@ private object ExplainCube extends SparkStrategy {
     case _ => Nil
   }
 
+  private def rehearse(session: classic.SparkSession, block: Block): BlockEstimate =
+    QueryScopes.of(session.sparkContext).apart { scope =>
+      new Round(session, scope, block, Settings.tuning(session.sessionState.conf), new Progress(block.round)).rehearse()
+    }
+
   /** Surveys the blocks whose inputs can be read where they lie, and names the others. */
   def estimate(session: classic.SparkSession, optimised: LogicalPlan): Estimate = {
     val blocks = Seq.newBuilder[BlockEstimate]
@@ -49,7 +55,7 @@ private object ExplainCube extends SparkStrategy {
         if (computed.nonEmpty) {
           leftOut += s"the join of $block, since an input shuffles or is not deterministic, and must be computed first"
         } else {
-          try blocks += new Round(session, block, Settings.tuning(session.sessionState.conf)).rehearse()
+          try blocks += rehearse(session, block)
           catch { case InputEvaluationException() => visitApart(cube.fallback) }
         }
       case Materialized(_, shared) => if (visited.add(shared)) visit(shared.optimised)

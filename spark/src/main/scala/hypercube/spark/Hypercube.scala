@@ -9,6 +9,7 @@ import hypercube.core.report.{Estimate, Report}
 import hypercube.spark.family.Family
 import hypercube.spark.recognise.CubeJoin
 import hypercube.spark.round.Desk
+import hypercube.spark.scope.{QueryScopes, ScopeHandle}
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.{Dataset, SparkSession}
 
@@ -38,6 +39,13 @@ object Hypercube {
    * a block has been planned, before the block's rows move; if it throws, the query fails with that exception.
    */
   def watch(session: SparkSession, onEstimate: Consumer[Estimate]): Watch = Watches.watch(session, onEstimate)
+
+  /**
+   * Makes one query of all that this thread runs until the result is closed, for a program that will not run those
+   * Datasets again. Closing cancels whatever still runs for the query, and deletes all its scratch files, those of
+   * Spark's own shuffles included. Without this, Spark's shuffles stay for as long as their Dataset does.
+   */
+  def scope(session: SparkSession): ScopeHandle = QueryScopes.of(session.sparkContext).open()
 
   /** `workWaits` says whether the driver has work for which idle executors would be a stall. */
   def liveness(context: SparkContext, workWaits: BooleanSupplier): Liveness =

@@ -78,7 +78,7 @@ class FamiliesTest {
         assertTrue(both.count() > 0, "the second member must divide by zero");
 
         var failure = assertThrows(Exception.class, () -> Outcome.of(spark, queries.get(0)));
-        assertTrue(failure.getMessage().contains("SLACK_EXHAUSTED"), failure::toString);
+        assertTrue(failure.getMessage().matches("\\[SHARED_JOIN_FAILED] .*DIVIDE_BY_ZERO.*"), failure::toString);
         checked(queries.get(0)).assertOneRound();
     }
 

@@ -1,17 +1,31 @@
 package hypercube.spark;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.spark.api.java.function.ForeachFunction;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -19,12 +33,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A full disk fails the query with its true reason, and the next query has the space back. Needs the right to mount. */
+/**
+ * A join that would not fit the disk waits or is refused. A disk that fills all the same fails the query with its true
+ * reason, and the next query has the space back. Needs the right to mount.
+ */
 @Tag("slow")
 @Timeout(300)
 @EnabledOnOs(OS.LINUX)
 class FullDiskTest {
     private static final int DISK_MIB = 64;
+    private static final String BALLAST = "ballast";
 
     // 32 bytes a row, which no packing makes smaller.
     private static final String QUERY = """
@@ -50,18 +68,88 @@ class FullDiskTest {
         assertTrue(succeeds("umount", "--lazy", disk.toString()));
     }
 
+    @AfterEach
+    void theNextQueryHasTheSpaceBack() throws Exception {
+        Files.deleteIfExists(disk.resolve(BALLAST));
+        outcome(small.newSession(), QUERY.formatted(400_000))
+                .assertAnswer(new Answer(List.of("400000")))
+                .assertOneRound();
+        ScratchFiles.assertNoneIn(disk);
+    }
+
+    @ParameterizedTest(name = "for its {0}")
+    @CsvSource({"tiles, 4000000, 1000000000", "spooled cells, 1500000, 1000000"})
+    void aJoinThatCannotFitIsRefusedBeforeItWrites(String files, int rows, long cellMemory) {
+        var query = CompletableFuture.runAsync(() -> outcome(session(cellMemory), QUERY.formatted(rows)));
+        while (!query.isDone()) assertEquals(List.of(), ScratchFiles.in(disk));
+        var failure = assertThrows(Exception.class, query::join).getCause();
+        assertTrue(failure.getMessage().startsWith("[DISK_FULL] The join needs"), failure::toString);
+    }
+
+    /** Each fits alone, and no two do together. */
+    @Test
+    void joinsThatDoNotFitTogetherTakeTurns() {
+        var allMayHaveMapped = new CountDownLatch(3);
+        Supplier<Answer> query = () -> {
+            var spark = session(1_000_000_000);
+            try (var scope = Hypercube.scope(spark);
+                    var watch = Hypercube.watch(spark, estimate -> {
+                        allMayHaveMapped.countDown();
+                        Uninterruptibles.awaitUninterruptibly(allMayHaveMapped, 3, TimeUnit.SECONDS);
+                    })) {
+                return Answer.of(spark.sql(QUERY.formatted(1_200_000)));
+            }
+        };
+        Stream.generate(() -> CompletableFuture.supplyAsync(query, work -> new Thread(work).start()))
+                .limit(3)
+                .toList()
+                .forEach(
+                        answer -> assertEquals(List.of("1200000"), answer.join().rows()));
+    }
+
+    /** The second join could only wait for the first one's files, which stay until their common query ends. */
+    @Test
+    void aQueryDoesNotWaitForItself() {
+        var twice = "(%s) UNION ALL (%s)".formatted(QUERY.formatted(1_200_000), QUERY.formatted(1_200_001));
+        var failure = assertThrows(Exception.class, () -> outcome(session(1_000_000_000), twice));
+        assertTrue(ExceptionUtils.getStackTrace(failure).contains("[DISK_FULL]"), failure::toString);
+    }
+
+    /** Another program takes the space once the join has been admitted: before its tiles, or before its cells. */
     @ParameterizedTest(name = "while {0}")
-    @CsvSource({"shuffling, 4000000, 1000000000", "spilling, 1500000, 1000000"})
-    void failsClearlyAndRecovers(String phase, int rows, long cellMemory) {
+    @CsvSource({"shuffling, 400000, 1000000000", "spilling, 400000, 1000000"})
+    void failsClearlyIfTheDiskFillsUnderIt(String phase, int rows, long cellMemory) throws Exception {
+        var spark = session(cellMemory);
+        Dataset<Row> joined = spark.sql(QUERY.formatted(rows).replaceFirst("count_if", ""));
+        if (phase.equals("shuffling")) {
+            // A second run needs no new admission, and begins by writing its tiles again.
+            joined.foreach((ForeachFunction<Row>) row -> {});
+            ScratchFiles.assertNoneIn(disk);
+            fill();
+        }
+        try (var watch = Hypercube.watch(spark, estimate -> fill())) {
+            var failure = assertThrows(Exception.class, () -> joined.foreach((ForeachFunction<Row>) row -> {}));
+            assertTrue(failure.getMessage().contains("No space left on device"), failure::toString);
+        }
+    }
+
+    private static Outcome outcome(SparkSession spark, String sql) {
+        try (var scope = Hypercube.scope(spark)) {
+            return Outcome.of(spark, sql);
+        }
+    }
+
+    private static SparkSession session(long cellMemory) {
         var spark = small.newSession();
         spark.conf().set("spark.hypercube.workers", 1);
         spark.conf().set("spark.hypercube.cellMemory", cellMemory);
-        var failure = assertThrows(Exception.class, () -> Outcome.of(spark, QUERY.formatted(rows)));
-        assertTrue(failure.getMessage().contains("No space left on device"), failure::toString);
+        return spark;
+    }
 
-        Outcome.of(small.newSession(), QUERY.formatted(400_000))
-                .assertAnswer(new Answer(List.of("400000")))
-                .assertOneRound();
+    private static void fill() {
+        var full =
+                assertThrows(IOException.class, () -> Files.write(disk.resolve(BALLAST), new byte[DISK_MIB + 1 << 20]));
+        assertTrue(full.getMessage().contains("No space left on device"), full::toString);
     }
 
     private static boolean succeeds(String... command) throws IOException, InterruptedException {

@@ -35,7 +35,7 @@ public record Outcome(Answer answer, Report report) {
         try {
             return query.get();
         } catch (Exception failed) {
-            var excused = "(?s).*led for others has failed. Run it again. [\\w.$]*(ArithmeticException|NotWorthIt):.*";
+            var excused = "(?s).*and that join failed: [\\w.$]*(ArithmeticException|NotWorthIt):.*";
             if (!ExceptionUtils.getStackTrace(failed).matches(excused)) throw failed;
             return query.get();
         }

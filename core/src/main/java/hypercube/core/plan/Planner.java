@@ -85,6 +85,8 @@ public final class Planner {
                 workNanos(shares),
                 ordering.tuples(),
                 (long) cellBytes(shares),
+                (long) shares.tileBytes(),
+                shares.bytes() / Math.max(1, shares.tileBytes()),
                 piecewise,
                 way == null ? 0 : way.slices(),
                 new Notes(best, ordering).all(order, capacity.workers()));

@@ -70,6 +70,20 @@ record Shares(Facts facts, Layout layout, int[] shares) {
                 .sum();
     }
 
+    /** A row is written to one tile for each band that it reaches, however many cells then fetch that tile. */
+    double tileBytes() {
+        return parties()
+                .mapToDouble(party -> layout.parties().get(party).holds().stream()
+                        .mapToInt(Layout.Hold::dimension)
+                        .filter(dimension -> layout.dimensions().get(dimension) instanceof Dimension.Bands)
+                        .distinct()
+                        .mapToDouble(band -> shares[band] * fraction(facts, layout, party, band, shares[band]))
+                        .reduce(
+                                facts.rows(atoms(party)) * facts.rowBytes(atoms(party)),
+                                (bytes, bands) -> bytes * bands))
+                .sum();
+    }
+
     double tileRows(int party) {
         return load(party) / (layout.core() == 0 ? 1 : layout.folding(shares[0]).mostTiles()[party]);
     }

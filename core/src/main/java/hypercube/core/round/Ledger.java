@@ -87,6 +87,11 @@ final class Ledger {
         limit += again.rows();
     }
 
+    /** Likewise for a run that follows one which failed or was cancelled. It has the whole of the slack again. */
+    void renew() {
+        limit = rows + (long) (PROMISE * estimate);
+    }
+
     /** Forgets what the others have fetched, and returns them. */
     List<String> retain(Set<String> living) {
         List<String> lost = exposed().stream()

@@ -28,6 +28,9 @@ import java.util.Set;
  * <p>Which slice comes next is for the {@link Dealer}.
  */
 public final class Placement {
+    /** Bounds the cells that executors keep until the query ends, and so the disk that those take. */
+    public static final int MOST_KEPT_CELLS = 16;
+
     private static final long REAP_EVERY_MILLIS = 50;
 
     /** What the host knows. */
@@ -189,6 +192,11 @@ public final class Placement {
         }
         ledger.charge(executor, rows, bytes);
         return true;
+    }
+
+    /** The run is over, and the executors have dropped their lots. Whatever is claimed later belongs to another run. */
+    public synchronized void dropped() {
+        ledger.renew();
     }
 
     private void finishSlice(Worker worker) {

@@ -14,9 +14,6 @@ record Slack(Ledger ledger, Lots lots, Seats seats, Roster roster) {
     /** Cutting a cell for a handful of survivors fetches it about this many more times. */
     private static final int SHARING_COPIES = 3;
 
-    /** Bounds the cells that are kept, and so the disk that they take. */
-    private static final int MOST_KEPT = 16;
-
     /** What may be fetched beyond what is already owed. */
     long rows() {
         return ledger.left() - lots.owedRows();
@@ -65,7 +62,7 @@ record Slack(Ledger ledger, Lots lots, Seats seats, Roster roster) {
      * output again, on the word of one that could not reach it, and that must then cost no row.
      */
     boolean isWorthKeeping(Lot lot) {
-        return MOST_KEPT * lots.cellRows()[lot.cell] > ledger.estimate()
+        return Placement.MOST_KEPT_CELLS * lots.cellRows()[lot.cell] > ledger.estimate()
                 && OUTPUTS_IN_DOUBT * ledger.mostAtStake() > rows();
     }
 

@@ -202,7 +202,8 @@ public final class Query {
         try {
             await(request.announce() ? ANNOUNCEMENT : Duration.ZERO, () -> estimateTaken);
         } catch (InterruptedException e) {
-            stop(ErrorCode.CANCELLED, "The query was cancelled.");
+            // Whoever interrupted the thread knows why, which may be that another stage of the query has failed.
+            Thread.currentThread().interrupt();
         }
         failIfStopped();
     }

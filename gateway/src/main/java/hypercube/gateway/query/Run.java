@@ -5,6 +5,7 @@ import hypercube.gateway.Setting;
 import hypercube.gateway.access.SessionSettings;
 import hypercube.spark.Hypercube;
 import hypercube.spark.Watch;
+import hypercube.spark.scope.ScopeHandle;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -46,6 +47,7 @@ public final class Run {
 
     private Admission.Ticket ticket;
     private Watch watch;
+    private ScopeHandle scope;
     private Optional<Hold> hold = Optional.empty();
 
     public Run(Desk desk, SparkSession session, Request request) {
@@ -107,6 +109,7 @@ public final class Run {
         spark.setJobGroup(jobGroup, request.group() + ": " + request.text(), true);
         spark.setLocalProperty(POOL, "share-" + pool);
         spark.setLocalProperty(Desk.CALLER, request.user().name());
+        scope = Hypercube.scope(session);
         watch = Hypercube.watch(session, query::estimated);
         query.start(watch, new Steps(new JavaSparkContext(spark).statusTracker(), jobGroup));
         cancelWhenStopped(query, spark, jobGroup);
@@ -126,9 +129,6 @@ public final class Run {
         if (why.code() == ErrorCode.FAILED) {
             Desk.LOG.warn("Query {} failed", query.request().id(), thrown);
         }
-        if (watch != null) {
-            spark.cancelJobGroup(jobGroup, why.message());
-        }
         end(Optional.of(why));
         return why.exception(thrown);
     }
@@ -138,20 +138,14 @@ public final class Run {
         return epochMillis > 0 ? Optional.of(Instant.ofEpochMilli(epochMillis)) : Optional.empty();
     }
 
-    /** Static, so that a query that is remembered keeps no session alive. */
+    /**
+     * The query's scope hears of this, and also stops what is not yet a job. Static, so that a query that is remembered
+     * keeps no session alive.
+     */
     private static void cancelWhenStopped(Query query, SparkContext spark, String jobGroup) {
         query.stopped()
-                .thenAccept(why ->
-                        cancelUntilEnded(query, spark, jobGroup, why.exception().getMessage()));
-    }
-
-    /** Spark's promise to cancel future jobs leaves out the map stages of adaptive plans. */
-    private static void cancelUntilEnded(Query query, SparkContext spark, String jobGroup, String reason) {
-        spark.cancelJobGroupAndFutureJobs(jobGroup, reason);
-        if (query.live()) {
-            CompletableFuture.delayedExecutor(10 * POLL_MILLIS, TimeUnit.MILLISECONDS)
-                    .execute(() -> cancelUntilEnded(query, spark, jobGroup, reason));
-        }
+                .thenAccept(
+                        why -> spark.cancelJobGroup(jobGroup, why.exception().getMessage()));
     }
 
     private int awaitTurn() throws InterruptedException {
@@ -181,6 +175,7 @@ public final class Run {
         try {
             if (watch != null) {
                 watch.close();
+                scope.close();
                 outerProperties.forEach(spark::setLocalProperty);
             }
             query.end(outcome);

@@ -4,11 +4,13 @@ import java.util.WeakHashMap
 import java.util.concurrent.locks.ReentrantLock
 
 import scala.collection.mutable
+import scala.util.control.NonFatal
 
-import hypercube.core.report.SlackExhaustedException
+import hypercube.core.report.{JoinException, SlackExhaustedException}
 import hypercube.spark.columns.PackedRows
 import hypercube.spark.recognise.{Block, Outline, Totals}
 import hypercube.spark.round.{Audience, Tuning}
+import hypercube.spark.scope.QueryScope
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -32,17 +34,21 @@ private final class Family {
   /** The rounds that have yet to end, or at least to begin. */
   private def rounds: Int = synchronized(if (tries == 0) waiting.size else if (haul.isEmpty) waiting.size.min(1) else 0)
 
-  private def serve(member: Outline, totals: Option[Totals], audience: Audience)(
+  private def serve(scope: QueryScope, member: Outline, totals: Option[Totals], audience: Audience)(
       join: Envelope => Haul): Option[Seq[PackedRows]] = {
     def sift(from: Haul) = from.sift(member, totals)
     audience.heldBack(joining.lockInterruptibly())
-    val sifted =
+    val found =
       try
-        synchronized(haul).flatMap(known => sift(known).map(known -> _)) match {
-          case Some((known, tuples)) => Option.when(known.isLentTo(audience))(tuples)
-          case None => envelope(member).flatMap(attempt(_, join)).flatMap(sift)
-        }
+        synchronized(haul)
+          .flatMap(known => sift(known).map(known -> _))
+          .toRight(envelope(member).flatMap(attempt(scope, _, join)).flatMap(sift))
       finally joining.unlock()
+    val sifted = found match {
+      case Right((borrowed, tuples)) => Option.when(borrowed.isLentTo(audience))(tuples)
+      case Left(led) => led
+    }
+    scope.failIfStopped()
     synchronized {
       waiting -= member
       if (waiting.isEmpty) haul = None
@@ -56,20 +62,26 @@ private final class Family {
     }
   }
 
-  private def attempt(envelope: Envelope, join: Envelope => Haul): Option[Haul] = {
+  private def attempt(leader: QueryScope, envelope: Envelope, join: Envelope => Haul): Option[Haul] = {
     tries -= 1
     try {
       val joined = Some(join(envelope))
       synchronized { haul = joined }
       joined
     } catch {
-      case failure: Exception if !failure.isInstanceOf[InterruptedException] =>
+      case NonFatal(failure) =>
+        leader.failIfStopped()
         val why = ExceptionUtils.getRootCauseMessage(failure)
         Family.log.warn(s"A family of ${envelope.members.size} does not share this round. $why")
         if (ExceptionUtils.indexOfType(failure, classOf[SlackExhaustedException]) < 0) tries = 0
         // Rows have moved under the envelope's estimate, which would not cover a second round.
         if (failure.isInstanceOf[Haul.Lost]) {
-          throw new SlackExhaustedException(s"The round that the query led for others has failed. Run it again. $why")
+          throw new JoinException(
+            JoinException.Code.SHARED_JOIN_FAILED,
+            s"This query shared a join with ${envelope.members.size - 1} more of its night, and that join failed: " +
+              s"${why.linesIterator.next().stripSuffix(".")}. Nothing was published. Run it again, or pass --no-share.",
+            failure.getCause
+          )
         }
         None
     }
@@ -95,6 +107,7 @@ private[spark] object Family {
   /** The block's output, unless it must run a round of its own. */
   def output(
       session: SparkSession,
+      scope: QueryScope,
       block: Block,
       totals: Option[Totals],
       tuning: Tuning,
@@ -102,7 +115,7 @@ private[spark] object Family {
     families <- synchronized(Option(sessions.get(session)))
     member <- Outline.of(block)
     family <- synchronized(families.get(Envelope.kinship(member)))
-    tuples <- family.serve(member, totals, audience)(Haul.of(session, _, tuning, audience))
+    tuples <- family.serve(scope, member, totals, audience)(Haul.of(session, _, tuning, audience))
   } yield {
     audience.moved(tuples.map(_.count.toLong).sum)
     new PackedRdd(session.sparkContext, tuples)

@@ -8,6 +8,7 @@ import scala.util.control.NonFatal
 import hypercube.spark.columns.{Generated, PackedRows}
 import hypercube.spark.recognise.{Outline, Totals}
 import hypercube.spark.round.{Audience, Draft, Progress, Round, Tuning}
+import hypercube.spark.scope.QueryScopes
 import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -63,24 +64,29 @@ private object Haul {
   /** The round failed after its rows had begun to move. */
   final class Lost(cause: Throwable) extends RuntimeException(cause)
 
+  /** The round has a scope of its own, so that it can fail without its leader, and its files go once it is gathered. */
   def of(session: SparkSession, envelope: Envelope, tuning: Tuning, audience: Audience): Haul = {
     val members = envelope.members.size
-    val round = new Round(session, envelope.block, tuning, members)
-    round.progress.remark(
+    val progress = new Progress(envelope.block.round)
+    progress.remark(
       f"This round serves $members%,d of the night's queries, which differ only in their constants. Each is charged for all of it.")
-    val (mostBytes, joined) =
-      try (allowance(session, envelope, tuning, round.draft), round.run(totals = None, audience))
-      catch {
-        case failure: Throwable =>
-          round.callOff()
-          audience.forget(round.progress)
-          throw failure
+    var rowsHaveMoved = false
+    try {
+      QueryScopes.of(session.sparkContext).apart { scope =>
+        val round = new Round(session, scope, envelope.block, tuning, progress, members)
+        val mostBytes = allowance(session, envelope, tuning, round.draft)
+        val joined = round.run(totals = None, audience)
+        rowsHaveMoved = true
+        val tuples = gather(joined, schemaOf(envelope.columns), mostBytes)
+        audience.moved(tuples.map(_.count.toLong).sum)
+        new Haul(envelope, progress, tuples)
       }
-    val tuples =
-      try gather(joined, schemaOf(envelope.columns), mostBytes)
-      catch { case NonFatal(failure) => throw new Lost(failure) }
-    audience.moved(tuples.map(_.count.toLong).sum)
-    new Haul(envelope, round.progress, tuples)
+    } catch {
+      case NonFatal(failure) if rowsHaveMoved => throw new Lost(failure)
+      case NonFatal(failure) =>
+        audience.forget(progress)
+        throw failure
+    }
   }
 
   /** The bytes that the haul may take, if the draft shows that it is worth having. */
@@ -118,9 +124,9 @@ private object Haul {
       .take(SampledMembers)
       .map { member =>
         val block = member.block(member.conditions, Nil, member.output.flatMap(_.references).distinct)
-        val round = new Round(session, block, tuning)
-        try round.draft.workNanos
-        finally round.callOff()
+        QueryScopes
+          .of(session.sparkContext)
+          .apart(new Round(session, _, block, tuning, new Progress(block.round)).draft.workNanos)
       }
       .scanLeft(0.0)(_ + _)
       .zipWithIndex

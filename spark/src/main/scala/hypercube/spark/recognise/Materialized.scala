@@ -1,6 +1,7 @@
 package hypercube.spark.recognise
 
 import hypercube.spark.columns.PackedRows
+import hypercube.spark.scope.QueryScopes
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
@@ -16,9 +17,10 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan) {
 
   def optimised: LogicalPlan = execution.optimizedPlan
 
-  lazy val rows: RDD[InternalRow] = {
+  lazy val rows: RDD[InternalRow] = QueryScopes.of(session.sparkContext).inQuery { scope =>
     val schema = plan.schema
-    ReplicatedRdd.of(execution.executedPlan.execute().mapPartitions(PackedRows.all(_, schema))).flatMap(_.rows)
+    val packed = execution.executedPlan.execute().mapPartitions(PackedRows.all(_, schema))
+    ReplicatedRdd.of(packed, scope.onDiscard).flatMap(_.rows)
   }
 
   override def toString: String = "computed once"

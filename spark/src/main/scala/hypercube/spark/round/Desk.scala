@@ -1,33 +1,30 @@
 package hypercube.spark.round
 
-import java.lang.ref.{Cleaner, WeakReference}
+import java.lang.ref.WeakReference
 import java.util.concurrent.ConcurrentHashMap
 
-import scala.concurrent.Future
+import scala.concurrent.{Await, Future}
+import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 import scala.util.control.NonFatal
 
 import hypercube.spark.site.{Order, Refusal, Request, Wire}
 import org.apache.spark.{SparkContext, SparkEnv}
-import org.apache.spark.scheduler.{SparkListener, SparkListenerEvent}
-import org.apache.spark.sql.execution.SQLExecution
-import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd
-import org.apache.spark.sql.hypercube.{Post, Scheduler}
+import org.apache.spark.sql.hypercube.{FreeSpace, Post, Scheduler}
 
 /** All that the engine keeps on a driver. */
-private[spark] final class Desk private (val context: SparkContext) extends SparkListener {
+private[spark] final class Desk private (val context: SparkContext) {
   val scheduler = new Scheduler(context)
   private[round] val residents = new Residents(this)
 
   private[round] val traffic = new Traffic
   private[round] val procession = new Procession(scheduler)
   private[round] val laggards = new Laggards(scheduler)
+  private[round] val scratch = new ScratchBudget(() => askAll(Order.MeasureDisk, 1.second).map(Wire.read[FreeSpace]))
 
   private val dispatchers = new ConcurrentHashMap[Int, WeakReference[Dispatcher]]().asScala
-  private val atEnd = new ConcurrentHashMap[Long, List[Runnable]]().asScala
   private val post = new Post.Driver(SparkEnv.get, answer)
-
-  context.addSparkListener(this)
 
   /** The executors that can be asked, each with the memory that Spark manages there. */
   def sites: Map[String, Long] = post.executors(scheduler.executors)
@@ -43,32 +40,22 @@ private[spark] final class Desk private (val context: SparkContext) extends Spar
     traffic.size
   }
 
-  def tellAll(order: Order): Unit = if (!context.isStopped) {
+  /** Returns the answers that are yet to come. */
+  def tellAll(order: Order): Seq[Future[Array[Byte]]] = {
     val bytes = Wire.write(order)
-    sites.keys.foreach(post.ask(_, bytes))
+    if (context.isStopped) Nil else sites.keys.toSeq.map(post.ask(_, bytes))
   }
 
-  /**
-   * Takes a round's requests for as long as its output can be asked for. What it has on the executors is dropped when
-   * the query ends, and can be made again if it is run again.
-   */
-  def open(round: Int, dispatcher: Dispatcher, ended: Runnable): Unit = {
-    val weak = new WeakReference(dispatcher)
-    dispatchers(round) = weak
-    val drop: Runnable = () => {
-      ended.run()
-      Option(weak.get).foreach(_.dropped())
-      tellAll(Order.Drop(round))
-    }
-    Desk.cleaner.register(dispatcher, () => { dispatchers -= round; drop.run() })
-    Option(context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)).foreach { id =>
-      atEnd.updateWith(id.toLong)(others => Some(drop :: others.getOrElse(Nil)))
-    }
+  /** The answers that come in time. An executor that is frozen holds nobody up for longer. */
+  def askAll(order: Order, patience: FiniteDuration): Seq[Array[Byte]] = {
+    val deadline = patience.fromNow
+    tellAll(order).flatMap(reply => Try(Await.result(reply, deadline.timeLeft)).toOption)
   }
 
-  override def onOtherEvent(event: SparkListenerEvent): Unit = event match {
-    case end: SparkListenerSQLExecutionEnd => atEnd.remove(end.executionId).foreach(_.foreach(_.run()))
-    case _ =>
+  /** Takes a round's requests for as long as anybody has its output, and could run it. */
+  def open(round: Int, dispatcher: Dispatcher): Unit = {
+    dispatchers.filterInPlace((_, known) => known.get != null)
+    dispatchers(round) = new WeakReference(dispatcher)
   }
 
   private def answer(bytes: Array[Byte]): Array[Byte] = Wire.write {
@@ -81,7 +68,6 @@ private[spark] final class Desk private (val context: SparkContext) extends Spar
 }
 
 private[spark] object Desk {
-  private val cleaner = Cleaner.create()
   private var current: Option[Desk] = None
 
   def of(context: SparkContext): Desk = synchronized {

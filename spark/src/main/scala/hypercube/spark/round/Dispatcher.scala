@@ -5,7 +5,7 @@ import java.util.BitSet
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.report.SlackExhaustedException
+import hypercube.core.report.{JoinException, SlackExhaustedException}
 import hypercube.core.round.{Answer, Placement}
 import hypercube.spark.site._
 import org.apache.spark.Partition
@@ -57,10 +57,14 @@ private final class Dispatcher(
     case Request.Remapped(again) => replace(again)
   }
 
-  /** The executors have been told to delete their outputs. */
-  def dropped(): Unit = synchronized {
-    lose(_ => true)
-    remaps.clear()
+  /** The run has ended, and the executors have deleted their outputs. */
+  def dropped(): Unit = {
+    placement.dropped()
+    failure = None
+    synchronized {
+      lose(_ => true)
+      remaps.clear()
+    }
   }
 
   private def refuse(reason: String): Refusal = Refusal(
@@ -83,7 +87,8 @@ private final class Dispatcher(
     val remap = request.wanted.stream.toArray.find(!remapping.contains(_)).map { split =>
       remaps(split) += 1
       if (remaps(split) > Dispatcher.MaxRemaps) {
-        throw new SlackExhaustedException(s"The output of split $split was lost ${remaps(split)} times")
+        val reason = s"The output of split $split was lost ${remaps(split)} times. Run the query again."
+        throw new JoinException(JoinException.Code.WORKERS_LOST, reason)
       }
       remapping(split) = request.task
       Remap(split, Wire.write(partitions(split)), Wire.write(errand))

@@ -12,8 +12,9 @@ import hypercube.core.query.Query
 import hypercube.core.survey.{KeyFilter, Passes, Probe, Sketch}
 import hypercube.core.tile.Rows
 import hypercube.spark.recognise.{Block, Repeatability, Source}
+import hypercube.spark.scope.{Leased, QueryScope, ScratchLease}
 import hypercube.spark.site._
-import org.apache.spark.TaskContext
+import org.apache.spark.{SparkContext, TaskContext}
 import org.apache.spark.rdd.{RDD, UnionRDD}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.ReplicatedRdd
@@ -22,8 +23,18 @@ import org.apache.spark.storage.StorageLevel
 /**
  * A round's inputs, and the passes over them. A split is scanned by a Spark task, and then stays in that executor's
  * memory, where later passes reach it by a message. Whatever such a message fails to do, tasks do.
+ *
+ * @param lease frees what the round has stored
  */
-private final class Inputs(session: SparkSession, desk: Desk, round: Int, block: Block, share: Boolean) extends Passes {
+private final class Inputs(
+    session: SparkSession,
+    desk: Desk,
+    scope: QueryScope,
+    lease: ScratchLease,
+    round: Int,
+    block: Block,
+    share: Boolean)
+    extends Passes {
   private final class Opened(val scan: RDD[Rows], val keeping: Keeping, val resident: Option[Resident]) {
 
     /** By split, the executor that has it in memory. */
@@ -42,7 +53,7 @@ private final class Inputs(session: SparkSession, desk: Desk, round: Int, block:
   private var received = 0L
 
   /** Every split of every source. */
-  val scan: RDD[Rows] = new UnionRDD(desk.context, opened.map(_.scan))
+  val scan: RDD[Rows] = new Inputs.AllSplits(desk.context, opened.map(_.scan), lease)
 
   override def twins: java.util.List[java.lang.Long] = block.sources
     .flatMap(_.selection.filters.groupMapReduce(_._2)(1L << _._1)(_ | _).values.toSeq.sorted)
@@ -57,6 +68,7 @@ private final class Inputs(session: SparkSession, desk: Desk, round: Int, block:
 
   override def restrict(atom: Int, column: Int, filter: KeyFilter): Unit = {
     val parcel = if (filter.bytes <= Inputs.InlineBytes) Left(filter) else Right(desk.context.broadcast(filter))
+    for (broadcast <- parcel) lease.onRelease(broadcast.unpersist())
     restrictions :+= Restriction(atom, column, parcel)
   }
 
@@ -85,7 +97,7 @@ private final class Inputs(session: SparkSession, desk: Desk, round: Int, block:
         val source = wanted.sourceOf(split)
         opened(source).homes.get(split - readings(source).firstSplit).filterNot(desk.laggards.has)
       }
-      await(byHome.collect { case (Some(home), splits) => home -> Order.Run(bytes, splits) })(accept)
+      await(byHome.collect { case (Some(home), splits) => home -> Order.Run(round, bytes, splits) })(accept)
     }
     askHomes()
     val residents = missing.toSeq.map(wanted.sourceOf).distinct.flatMap(opened(_).resident)
@@ -98,6 +110,15 @@ private final class Inputs(session: SparkSession, desk: Desk, round: Int, block:
       desk.context.runJob(avoidingLaggards(missing.toSeq), Inputs.inTask(bytes), missing.toSeq).foreach(accept)
     }
     result
+  }
+
+  /** By executor, the fraction of the splits that it would map. Those without a home may go anywhere. */
+  def shares: Map[String, Double] = {
+    val executors = desk.sites.keySet
+    val homed = opened.flatMap(_.homes.values).filter(executors).groupMapReduce(identity)(_ => 1.0)(_ + _)
+    val splits = scan.getNumPartitions.max(1)
+    val homeless = (splits - homed.values.sum) / executors.size
+    executors.map(executor => executor -> (homed.getOrElse(executor, 0.0) + homeless) / splits).toMap
   }
 
   /** Frees the memory of what was scanned for this round alone. A lost map output is made from a new scan. */
@@ -144,14 +165,23 @@ private final class Inputs(session: SparkSession, desk: Desk, round: Int, block:
     case None =>
       val scan = Scans.rows(session, source.plan, source.scanned, source.hint)
       if (Repeatability.isPlain(source.plan)) new Opened(scan, Keeping.ForRound(scan.id), None)
-      else if (!Repeatability.isRepeatable(source.plan)) new Opened(ReplicatedRdd.of(scan), Keeping.BySpark, None)
-      else new Opened(scan.persist(StorageLevel.MEMORY_AND_DISK), Keeping.BySpark, None)
+      else if (!Repeatability.isRepeatable(source.plan)) {
+        new Opened(ReplicatedRdd.of(scan, scope.onDiscard), Keeping.BySpark, None)
+      } else {
+        lease.onRelease(scan.unpersist())
+        new Opened(scan.persist(StorageLevel.MEMORY_AND_DISK), Keeping.BySpark, None)
+      }
   }
 }
 
 private object Inputs {
   private val InlineBytes = 64 << 10
   private val PollMillis = 100L
+
+  /** Every job of the round depends on this, the join's included, and so holds the lease. */
+  private final class AllSplits(context: SparkContext, scans: Seq[RDD[Rows]], @transient val lease: ScratchLease)
+      extends UnionRDD[Rows](context, scans)
+      with Leased
 
   private def inTask(errand: Array[Byte]): (TaskContext, Iterator[Rows]) => Array[Byte] =
     (task, rows) => Wire.write(Site.here.run(Wire.read[Errand](errand), task.partitionId(), rows))

@@ -90,12 +90,16 @@ private object Resident {
 private final class Residents(desk: Desk) {
   private val recent = mutable.ArrayDeque.empty[Resident]
 
+  /** Opening a table reads its metadata, and a query that waits for that must be able to give up. */
+  private val opening = new ReentrantLock
+
   /** The resident that has the source's columns, if the source is a table that says it never changes. */
   def of(session: SparkSession, source: Source): Option[Resident] = source.plan match {
     case table: DataSourceV2Relation
         if source.scanned.forall(column => table.table.columns.exists(_.name == column.name)) =>
       Outline.snapshot(table).map { snapshot =>
-        synchronized {
+        opening.lockInterruptibly()
+        try {
           val needed = source.scanned.map(_.name)
           val widest = recent.filter(_.snapshot == snapshot).maxByOption(_.columns.size)
           val resident = widest.filter(known => needed.forall(known.columns.contains)).getOrElse {
@@ -113,7 +117,7 @@ private final class Residents(desk: Desk) {
           recent.filterInPlace(_ ne resident).append(resident)
           if (recent.size > Residents.MaxTables) retire(recent.removeHead())
           resident
-        }
+        } finally opening.unlock()
       }
     case _ => None
   }

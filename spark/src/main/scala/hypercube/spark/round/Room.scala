@@ -35,6 +35,17 @@ private final class Room(desk: Desk, tuning: Tuning) {
     new Placement(plan, totals, terms, new Room.Cluster(desk, lingers, hasHadCompany))
   }
 
+  /**
+   * What cells may put on disk for each byte of the tiles. Few cells are all kept there, in case an output is lost. Of
+   * many that are too large for memory, each slot has one at a time.
+   */
+  def spooledPerTileByte(plan: Plan, capacity: Capacity): Double = {
+    val cells = plan.grid.cells.size
+    val areKept = !desk.context.isLocal && cells <= Placement.MOST_KEPT_CELLS
+    val spooled = if (areKept) cells else if (plan.siftings > 0) cells.min(capacity.machines * capacity.cores) else 0
+    plan.copies * spooled / cells
+  }
+
   /** For given workers, the plan does not depend on what else happens to be running. */
   private def crowd: Int =
     if (tuning.workers.isDefined) 1

@@ -1,11 +1,14 @@
 package hypercube.spark.round
 
-import hypercube.core.plan.{Plan, Planner}
+import scala.concurrent.duration._
+
+import hypercube.core.plan.{Capacity, Plan, Planner}
 import hypercube.core.report.BlockEstimate
 import hypercube.core.round.Placement
 import hypercube.core.shuffle.Cargo
 import hypercube.core.survey.Survey
 import hypercube.spark.recognise.{Block, Totals}
+import hypercube.spark.scope.{QueryScope, ScratchLease}
 import hypercube.spark.site._
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -18,16 +21,28 @@ import org.apache.spark.sql.execution.SQLExecution
  * Mappers write their tiles to their own disks and count them before the estimate is given. No row has moved by then,
  * and the estimate is exact.
  *
+ * @param scope owns all that the round stores, so a round needs no cleaning up, however it ends
  * @param serves how many queries wait for its output
  */
-private[spark] final class Round(session: SparkSession, block: Block, tuning: Tuning, serves: Int = 1) {
+private[spark] final class Round(
+    session: SparkSession,
+    scope: QueryScope,
+    block: Block,
+    tuning: Tuning,
+    progress: Progress,
+    serves: Int = 1) {
   private val desk = Desk.of(session.sparkContext)
   private val id = desk.scheduler.newShuffleId()
   private val room = new Room(desk, tuning)
 
-  val progress = new Progress(block.round)
+  private val lease = new ScratchLease
+  scope.hold(lease)
 
-  private val inputs = new Inputs(session, desk, id, block, tuning.share)
+  private val inputs = new Inputs(session, desk, scope, lease, id, block, tuning.share)
+  lease.onRelease {
+    inputs.release()
+    desk.askAll(Order.Drop(id), Round.DropPatience)
+  }
 
   private final class Ready(val plan: Plan, val pass: MapPass, val mapped: Mapped, val placement: Placement)
 
@@ -40,18 +55,11 @@ private[spark] final class Round(session: SparkSession, block: Block, tuning: Tu
     survey
   }
 
-  /** Whoever asks for it must then run the round, or call it off. */
   lazy val draft: Draft = Draft.of(block, survey, room.capacity, tuning)
 
-  def callOff(): Unit = {
-    inputs.release()
-    desk.tellAll(Order.Drop(id))
-  }
-
-  /** Does all that comes before the shuffle, and keeps nothing. */
+  /** Does all that comes before the shuffle, and writes nothing. */
   def rehearse(): BlockEstimate = {
-    try map(draft, None)
-    finally callOff()
+    map(draft, None)
     progress.estimate.get
   }
 
@@ -59,33 +67,26 @@ private[spark] final class Round(session: SparkSession, block: Block, tuning: Tu
     audience.follow(progress)
     val ticket = desk.traffic.enter()
     val place = new desk.procession.Place
-    val ended: Runnable = () => {
+    def leaveQueues(): Unit = {
       place.leave()
       if (ticket.leave()) progress.enter("done")
     }
-    try {
-      val ready = map(inTurn(place, audience), Some(ticket))
-      inputs.release()
-      audience.announce()
-      progress.enter("join")
-      ready.fold[RDD[InternalRow]] {
-        ended.run()
-        callOff()
-        desk.context.parallelize(Seq.empty[InternalRow], 1)
-      } { work =>
-        place.mapped(() => work.placement.openSeats)
-        audience.heldBack(admit(ticket, work))
-        def claimed(fetchMillis: Long): Unit = {
-          progress.fetched(fetchMillis)
-          if (work.placement.openSeats == 0) ended.run() else ticket.beginJoining()
-        }
-        join(work, totals, claimed, ended)
+    lease.onRelease(leaveQueues())
+    val ready = map(inTurn(place, audience), Some(ticket))
+    inputs.release()
+    audience.announce()
+    progress.enter("join")
+    ready.fold[RDD[InternalRow]] {
+      leaveQueues()
+      desk.context.parallelize(Seq.empty[InternalRow], 1)
+    } { work =>
+      place.mapped(() => work.placement.openSeats)
+      audience.heldBack(admit(ticket, work))
+      def claimed(fetchMillis: Long): Unit = {
+        progress.fetched(fetchMillis)
+        if (work.placement.openSeats == 0) leaveQueues() else ticket.beginJoining()
       }
-    } catch {
-      case failure: Throwable =>
-        ended.run()
-        callOff()
-        throw failure
+      join(work, totals, claimed)
     }
   }
 
@@ -104,12 +105,32 @@ private[spark] final class Round(session: SparkSession, block: Block, tuning: Tu
     draft.plan.map { plan =>
       progress.enter("map")
       val pass = MapPass(plan.grid.routing, tuning.blockRows, rehearsal = ticket.isEmpty)
-      val mapped = inputs.run(pass).get
+      val mapped = if (pass.rehearsal) inputs.run(pass).get else write(pass, plan, draft.capacity)
       val placement = room.place(plan, mapped.totals, draft.capacity, () => ticket.exists(_.hasHadCompany))
       val estimate = draft.estimates.of(plan, mapped.totals, placement.cellRows, placement.estimatedRows)
       progress.estimated(estimate, Some(placement))
       new Ready(plan, pass, mapped, placement)
     }
+  }
+
+  /**
+   * Writes the tiles once the disks have room for them and for the cells. The plan's forecast is good enough where
+   * there is plenty. A round waits or is refused only on the exact size, which a rehearsal gives.
+   */
+  private def write(pass: MapPass, plan: Plan, capacity: Capacity): Mapped = {
+    def spooled(tiles: Map[String, Long]) = {
+      val executors = desk.sites.keySet
+      executors.map(_ -> (tiles.values.sum * room.spooledPerTileByte(plan, capacity) / executors.size).toLong).toMap
+    }
+    def needed(tiles: Map[String, Long]) = (tiles.toSeq ++ spooled(tiles)).groupMapReduce(_._1)(_._2)(_ + _)
+    val forecast = inputs.shares.transform((_, share) => (share * Round.ForecastMargin * plan.tileBytes).toLong)
+    val reservation = desk.scratch.tryReserve(scope.root, needed(forecast)).getOrElse {
+      desk.scratch.reserve(scope.root, needed(inputs.run(pass.copy(rehearsal = true)).get.bytesByExecutor))
+    }
+    lease.onRelease(reservation.close())
+    val mapped = inputs.run(pass).get
+    reservation.mapped(mapped.bytesByExecutor, spooled(mapped.bytesByExecutor))
+    mapped
   }
 
   /** An executor with one core holds one cell at a time, so there the slots admit only what fits. */
@@ -120,11 +141,12 @@ private[spark] final class Round(session: SparkSession, block: Block, tuning: Tu
     ticket.admit(() => cellBytes * math.min(cells, placement.openSeats), memories.sum)
   }
 
-  private def join(ready: Ready, totals: Option[Totals], claimed: Long => Unit, ended: Runnable): RDD[InternalRow] = {
+  private def join(ready: Ready, totals: Option[Totals], claimed: Long => Unit): RDD[InternalRow] = {
     val errand = inputs.errand(ready.pass)
     val dispatcher =
       new Dispatcher(ready.placement, desk.scheduler, ready.mapped, inputs.scan.partitions, errand, claimed)
-    desk.open(id, dispatcher, ended)
+    desk.open(id, dispatcher)
+    lease.onRelease(dispatcher.dropped())
     val joining = Joining(
       id,
       Option(desk.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)),
@@ -134,10 +156,17 @@ private[spark] final class Round(session: SparkSession, block: Block, tuning: Tu
       block.tuples,
       totals,
       inputs.scan.getNumPartitions,
-      ready.mapped.totals.bytes.values.sum,
+      ready.mapped.bytes,
       tuning.cellBytes.getOrElse(Long.MaxValue),
       tuning.blockRows
     )
     new JoinRdd(inputs.scan, joining, ready.placement.seats, dispatcher)
   }
+}
+
+private object Round {
+  private val DropPatience = 5.seconds
+
+  /** Heavy keys, masks and the headers of small blocks are not in the forecast. */
+  private val ForecastMargin = 2
 }

@@ -49,9 +49,14 @@ sealed trait Order extends Serializable
 object Order {
 
   /** Runs a serialised [[Errand]] over those of the splits that are in memory. Answered with [[Ran]]. */
-  final case class Run(errand: Array[Byte], splits: Array[Int]) extends Order
+  final case class Run(round: Int, errand: Array[Byte], splits: Array[Int]) extends Order
   final case class Evict(families: Seq[Int]) extends Order
+
+  /** Stops the passes that were ordered before it, and deletes the round's files. */
   final case class Drop(round: Int) extends Order
+
+  /** Answered with the executor's free scratch space. */
+  case object MeasureDisk extends Order
 }
 
 /** @param kept whether the executor has the splits in memory for the next pass */

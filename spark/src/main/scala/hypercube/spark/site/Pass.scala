@@ -48,7 +48,11 @@ final case class SurveyPass(probes: Seq[Probe]) extends Pass[Map[Int, Sketch]] {
 }
 
 /** @param digests by split */
-final case class Mapped(totals: TileTotals, digests: Map[Int, Long], outputs: Seq[Output])
+final case class Mapped(totals: TileTotals, digests: Map[Int, Long], outputs: Seq[Output]) {
+  def bytes: Long = totals.bytes.values.sum
+
+  def bytesByExecutor: Map[String, Long] = outputs.groupMapReduce(_.server.executor)(_.bytes)(_ + _)
+}
 
 /** The map side. As a `rehearsal` it packs the same tiles and throws them away, which makes an estimate exact. */
 final case class MapPass(routing: Routing, blockRows: Int, rehearsal: Boolean) extends Pass[Mapped] {

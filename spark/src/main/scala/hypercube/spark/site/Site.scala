@@ -71,21 +71,24 @@ final class Site private (private val env: SparkEnv) {
       case answer => answer.asInstanceOf[T]
     }
 
+  /** Rounds are looked up as their orders arrive, so that a pass which is still queued cannot outlive a drop. */
   private def obey(order: Order): Future[Array[Byte]] = order match {
-    case Order.Run(errand, splits) =>
+    case Order.Run(id, errand, splits) =>
       passes.incrementAndGet()
-      runCached(errand, splits).andThen(_ => passes.decrementAndGet())(ExecutionContext.parasitic)
+      runCached(round(id), errand, splits).andThen(_ => passes.decrementAndGet())(ExecutionContext.parasitic)
     case Order.Evict(families) => Future { families.foreach(cache.evict); Array.emptyByteArray }(waitingThreads)
-    case Order.Drop(round) => Future { rounds.remove(round).foreach(_.drop()); Array.emptyByteArray }(waitingThreads)
+    case Order.Drop(id) =>
+      val dropped = rounds.remove(id)
+      Future { dropped.foreach(_.drop()); Array.emptyByteArray }(waitingThreads)
+    case Order.MeasureDisk => Future(Wire.write(storage.freeSpace))(waitingThreads)
   }
 
   /** Rows that are already in memory need no task, whose launch would cost more than most passes do. */
-  private def runCached(errandBytes: Array[Byte], splits: Array[Int]): Future[Array[Byte]] = {
+  private def runCached(site: RoundSite, errandBytes: Array[Byte], splits: Array[Int]): Future[Array[Byte]] = {
     implicit val threads: ExecutionContext = passThreads
     Site
       .surely(Wire.read[Errand](errandBytes))
       .flatMap { errand =>
-        val site = round(errand.round)
         val groups = splits.sorted.zipWithIndex.groupMap(_._2 % cores)(_._1).values.toSeq
         Future
           .traverse(groups) { group =>

@@ -62,11 +62,12 @@ object Post {
     def ping(): Unit = endpoint.askSync[Boolean](Ping, Unhurried)
   }
 
+  /** Calls `answer` for one message after another, in the order in which they were sent. */
   final class Executor(env: SparkEnv, answer: Array[Byte] => Future[Array[Byte]]) {
     private val driver = RpcUtils.makeDriverRef(Name, env.conf, env.rpcEnv)
     private val mailbox = env.rpcEnv.setupEndpoint(
       s"$Name-${System.nanoTime}",
-      new RpcEndpoint {
+      new ThreadSafeRpcEndpoint {
         override val rpcEnv: RpcEnv = env.rpcEnv
         override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
           case request: Array[Byte] =>

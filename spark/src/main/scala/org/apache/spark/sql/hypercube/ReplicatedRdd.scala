@@ -28,21 +28,24 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
     }
     new InterruptibleIterator(task, block.data.asInstanceOf[Iterator[T]])
   }
-
-  /** Deletes the rows. */
-  def release(): Unit = if (!context.isStopped) context.unpersistRDD(id, blocking = false)
 }
 
 object ReplicatedRdd {
   private final case class Stored(index: Int, block: RDDBlockId, location: String) extends Partition
 
-  /** Computes the rows now. */
-  def of[T: ClassTag](rows: RDD[T]): ReplicatedRdd[T] = {
+  /**
+   * Computes the rows now.
+   *
+   * @param own is given the way to delete them. Otherwise they stay for as long as anybody has the result
+   */
+  def of[T: ClassTag](rows: RDD[T], own: Runnable => Unit): ReplicatedRdd[T] = {
     val context = rows.context
     val replicated = new ReplicatedRdd[T](context)
     context.cleaner.foreach(_.registerRDDForCleanup(replicated))
+    val id = replicated.id
+    own(() => if (!context.isStopped) context.unpersistRDD(id, blocking = false))
     val level = if (context.isLocal) StorageLevel.MEMORY_AND_DISK else StorageLevel.MEMORY_AND_DISK_2
-    replicated.stored = context.runJob(rows, store[T](replicated.id, level))
+    replicated.stored = context.runJob(rows, store[T](id, level))
     replicated
   }
 

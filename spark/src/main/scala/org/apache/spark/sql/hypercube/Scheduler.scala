@@ -1,5 +1,6 @@
 package org.apache.spark.sql.hypercube
 
+import java.util.Properties
 import java.util.concurrent.{CompletableFuture, ThreadLocalRandom, TimeUnit}
 
 import scala.collection.mutable.ArrayBuffer
@@ -7,8 +8,9 @@ import scala.collection.mutable.ArrayBuffer
 import org.apache.spark.{SparkContext, TaskContext}
 import org.apache.spark.executor.CommitDeniedException
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.{ExecutorCacheTaskLocation, Pool, SchedulingMode, TaskSchedulerImpl}
+import org.apache.spark.scheduler.{ExecutorCacheTaskLocation, Pool, SchedulingMode, SparkListener, TaskSchedulerImpl}
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
+import org.apache.spark.util.Utils
 
 /** What Spark's scheduler knows at this moment. Listeners hear it later, and may miss it. */
 final class Scheduler(context: SparkContext) {
@@ -70,6 +72,18 @@ final class Scheduler(context: SparkContext) {
   def preferredHosts(rdd: RDD[_], partition: Int): Seq[String] = context.getPreferredLocs(rdd, partition).map(_.host)
 
   def newShuffleId(): Int = context.newShuffleId()
+
+  /** Deletes a shuffle's files and forgets its map outputs, so that a job which needs them computes them again. */
+  def removeShuffle(id: Int): Unit = if (!context.isStopped) {
+    context.shuffleDriverComponents.removeShuffle(id, true)
+    context.env.mapOutputTracker.unregisterShuffle(id)
+  }
+
+  /** A copy of this thread's. */
+  def localProperties: Properties = Utils.cloneProperties(context.getLocalProperties)
+
+  /** Gives the listener a queue of its own, so that no slow listener can make it miss events. */
+  def listenApart(listener: SparkListener): Unit = context.listenerBus.addToQueue(listener, "hypercube")
 }
 
 object Scheduler {
