@@ -30,6 +30,11 @@ None of that run's 256 queries failed or shuffled more than its estimate. The sl
 - A query waited up to 15 s for as many executors as the cluster has machines. With one machine dead, that was every query after a
   pause, and the whole cost of a failover. It now waits only while some are on their way.
 - Adding up what each gateway holds counted executors on the move twice, and showed a cluster of 4 as 8.
+- A gateway drained for 15 s, admitted for 15 s, and so on, and let executors go only while it drained. On a computer with five times too
+  much to do, the short fault run (seed 1) then had a query refused at the other gateway. A night's queries had been admitted between two
+  drains, and the gateway kept its executors for the last 10 s with nothing to run. Now executors go as soon as nothing runs, and a drain for a
+  peer that has none lasts as long as that peer's queries can wait (`DrainPolicy`). The price is that the gateway's own queries may wait
+  a minute, not 15 s.
 
 ## Waiting has bounds
 

@@ -31,9 +31,6 @@ public final class ExecutorPool implements Workers {
     /** A query waits for more executors until none has come for the first of these, and at most for the second. */
     private static final Duration ARRIVALS = Duration.ofMillis(1500), GATHERING = Duration.ofSeconds(15);
 
-    /** To free executors, admission stops for this long; if a long query outlasts that, it goes on for as long. */
-    private static final Duration DRAIN = Duration.ofSeconds(15);
-
     /** Executors that nobody has held for this long are on machines that are down. */
     private static final Duration MISSING = Duration.ofSeconds(20);
 
@@ -46,6 +43,7 @@ public final class ExecutorPool implements Workers {
     private final Duration linger;
     private final int configuredMachines;
     private final Peers peers;
+    private final DrainPolicy drainPolicy;
     private final Moment lastQuery = new Moment();
     private final Moment lastRival = Moment.longAgo();
     private final Moment lastHeir = new Moment();
@@ -70,6 +68,7 @@ public final class ExecutorPool implements Workers {
     public ExecutorPool(SparkConf conf) {
         name = Setting.NAME.text(conf);
         linger = Setting.LINGER.duration(conf);
+        drainPolicy = new DrainPolicy(Setting.WORKER_WAIT.duration(conf));
         configuredMachines = Setting.MACHINES.count(conf);
         machines = configuredMachines;
         peers = new Peers(
@@ -154,7 +153,7 @@ public final class ExecutorPool implements Workers {
             lastAsked.markIf(true);
             limit = master.limit(claim.limit()) ? claim.limit() : limit;
         }
-        shrinkTo(claim.share(), desk);
+        shrinkTo(claim.share(), others, desk);
     }
 
     /** If a busy gateway has vanished, the one that its clients will try next starts executors before they come. */
@@ -185,9 +184,10 @@ public final class ExecutorPool implements Workers {
     }
 
     /** Lets the newest executors go, once no query runs. */
-    private void shrinkTo(int share, Desk desk) {
+    private void shrinkTo(int share, List<Demand> others, Desk desk) {
         lastWithinShare.markIf(mine.held() <= share);
-        boolean draining = mine.held() > share && lastWithinShare.age().dividedBy(DRAIN) % 2 == 0;
+        boolean draining = mine.held() > share
+                && drainPolicy.drains(lastWithinShare.age(), desk.admission().running(), others);
         if (!draining) {
             desk.admission().resume();
         } else if (desk.admission().pause()) {
