@@ -44,6 +44,15 @@ bytes on the wire, and is the exact test, but of one block only.
 - **A gateway's full disk no longer excuses the command line.** Of five full disks under load, three were on a gateway's machine, and no command
   failed. None of those commands had to change its gateway, though; for that, `AuditLogTest` shows only the error's code.
 
+## What several cores found
+
+The short fault run (seed 1) failed twice once its executors had four cores, on a computer with several times too much to do.
+
+- A query was refused because the other gateway [kept its executors](moving-executors.md).
+- **A query hung.** Three executors of four were killed under a join of 16 tasks, which spent its slack. One task was told so every 30 to 45 s,
+  each time for another partition, while the rest declined their work and were started again, 54,000 times in six minutes. Spark gives a job up
+  only when one partition has failed eight times. Now every task is refused once one has been. No test but that run has shown it.
+
 ## Golden plans
 
 The plans of the reference queries at first differed between 8 cores and 3, in shares and in the order of the loops, since samples depend on how

@@ -36,10 +36,18 @@ private final class Dispatcher(
   /** If tasks use up the slack by failing, their own error says more than that. */
   @volatile private var failure: Option[Array[Byte]] = None
 
+  /**
+   * Once one task has found the slack spent, all are told so. Spark gives a job up only when a single partition has
+   * failed many times, and tasks that merely decline their work would put that off for ever.
+   */
+  @volatile private var exhaustion: Option[Answer.Exhausted] = None
+
   def answer(request: Request): Any = request match {
     case Request.Claim(attempt, stage, held, fetchMillis) =>
-      placement.claim(attempt, held.map(Int.box).toSet.asJava) match {
-        case exhausted: Answer.Exhausted => refuse(exhausted.reason)
+      exhaustion.getOrElse[Answer](placement.claim(attempt, held.map(Int.box).toSet.asJava)) match {
+        case exhausted: Answer.Exhausted =>
+          exhaustion = Some(exhausted)
+          refuse(exhausted.reason)
         case answer =>
           val leavesWork = answer.isInstanceOf[Answer.Done] && placement.hasUnattendedWork
           if (leavesWork || answer.isInstanceOf[Answer.Decline]) scheduler.holdBack(stage, attempt.task)
@@ -61,6 +69,7 @@ private final class Dispatcher(
   def dropped(): Unit = {
     placement.dropped()
     failure = None
+    exhaustion = None
     synchronized {
       lose(_ => true)
       remaps.clear()
