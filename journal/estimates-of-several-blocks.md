@@ -51,7 +51,8 @@ The short fault run (seed 1) failed twice once its executors had four cores, on 
 - A query was refused because the other gateway [kept its executors](moving-executors.md).
 - **A query hung.** Three executors of four were killed under a join of 16 tasks, which spent its slack. One task was told so every 30 to 45 s,
   each time for another partition, while the rest declined their work and were started again, 54,000 times in six minutes. Spark gives a job up
-  only when one partition has failed eight times. Now every task is refused once one has been. No test but that run has shown it.
+  only when one partition has failed eight times. Now every task is refused once one has been. Only that run has shown the hang; the next with
+  the same seed passed, but ended before it came to that fault.
 
 ## Golden plans
 
