@@ -43,11 +43,11 @@ A round reserves twice its forecast if every disk has that much. Otherwise it re
 is never tried.
 
 **The wrong guess** was that files are spread evenly, so that the median disk could stand for all. On four real workers, one held 17.8 GB of tiles and
-filled its disk while another held 6.0 GB. Tiles lie where the table's splits are kept, and those were uneven. Each disk is now counted by itself.
+filled its disk while another held 6.0 GB. Tiles lie where the table's splits are kept, and those were presumably uneven. Each disk is now counted by itself.
 
 ## Measurements
 
-All are cold, and each is one run of 100 queries of `bench/varied.py`.
+Each is one run of 100 queries of `bench/varied.py`. The first night on each cluster was cold, and the interrupted or resumed ones after it were warm.
 
 | Where | What | Result |
 |---|---|---|
@@ -55,13 +55,17 @@ All are cold, and each is one run of 100 queries of `bench/varied.py`.
 | The same | Ctrl-C after 50 s | Executors idle and scratch 0 within 4.1 s |
 | The same | `kill -9` of the client | Idle within 2 s, and scratch 0 within 3.1 s |
 | 4 real workers of 8 cores, 96 million transfers | SIGTERM after 7 minutes, during a long sifted join | The joins stopped within a second. 47 GB were deleted within 4 s |
+| The same, counting each disk | The night, until the client was killed after 11 minutes | No disk filled: each peaked at 10.7 GB or less of about 19. 35 queries were complete, and the rest waited behind one long ring |
+| The same | `kill -9` of the client then | The joins stopped within 2 s. 37 GB were deleted within 3 s |
+| The same | That night resumed, without its four unfiltered rings of five and eight | Complete in 100 s. Each disk peaked at 5.4 GB or less, and was empty afterwards |
 
-Those four ran with the median rule.
+The first four rows ran with the median rule. The answers were not checked in these runs.
 
 ## What is left
 
 - Splits are never moved to even the executors out, so one disk can hold a night up.
-- A round still maps before it is admitted to memory. Behind one long join, 3 of 32 cores worked while 28 rounds waited.
+- A round still maps before it is admitted to memory. Behind one long join, 3 of 32 cores worked while 28 rounds waited, and the whole night of
+  96 million transfers was never seen to end.
 - Running a finished Dataset again reserves nothing.
 - Spark's broadcasts of tasks, if memory pressure has put them on disk, still wait for its cleaner: 21 MB on one worker above.
 - A function that takes seconds over one row, or ignores its interrupt, holds its core for that long.

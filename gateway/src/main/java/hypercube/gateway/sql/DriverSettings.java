@@ -24,7 +24,7 @@ public final class DriverSettings {
             Map.entry("spark.locality.wait.rack", "0"),
             // Sessions share a class loader, and so the code that Spark has generated.
             Map.entry("spark.sql.artifact.isolation.enabled", "false"),
-            // Thousands of small queries: describe each briefly, remember few, and free their shuffles soon.
+            // Thousands of small queries: describe each briefly, remember few, and free their broadcasts soon.
             Map.entry("spark.sql.ui.explainMode", "simple"),
             Map.entry("spark.sql.ui.retainedExecutions", "200"),
             Map.entry("spark.ui.retainedJobs", "200"),
