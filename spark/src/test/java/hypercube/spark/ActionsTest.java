@@ -159,6 +159,24 @@ class ActionsTest {
         assertTrue(EXPECTED.equals(found.toList()));
     }
 
+    /** A gateway gives each request a scope, and the cache outlives the first. */
+    @Test
+    void aCacheThatOneScopeHasBegunToFillCanBeFinishedInTheNext() throws InterruptedException {
+        var twice = spark.sql("""
+                WITH top AS (SELECT id FROM range(1000) ORDER BY id % 7, id LIMIT 10)
+                SELECT * FROM top UNION ALL SELECT * FROM top""").cache();
+        try (var scope = Hypercube.scope(spark)) {
+            assertEquals(1, twice.takeAsList(1).size());
+        }
+        // Releases run in the background.
+        Thread.sleep(1000);
+        try (var scope = Hypercube.scope(spark)) {
+            assertEquals(20, twice.count());
+        } finally {
+            twice.unpersist(true);
+        }
+    }
+
     @Test
     void aFunctionIsNotCalledOnTheNullsThatAFilterKeepsFromIt() {
         spark.udf().register("shout", udf((UDF1<String, String>) String::toUpperCase, DataTypes.StringType));

@@ -22,6 +22,9 @@ private[spark] final class QueryScope private[scope] (
   private var isClosed = false
   @volatile private var failure: Option[Throwable] = None
 
+  /** Whether one of its jobs has used Spark's cache, which a later query may go on to fill from this one's plan. */
+  @volatile private[scope] var feedsACache = false
+
   /** Held by the scope and by each of its jobs. */
   private[scope] val lease = new ScratchLease
   hold(lease)
@@ -36,9 +39,10 @@ private[spark] final class QueryScope private[scope] (
 
   /**
    * For data that cannot be computed a second time. It is freed when the query ends, unless a Dataset may run the
-   * query again, and so owns the data.
+   * query again or Spark has cached a part of it, and so owns the data.
    */
-  def onDiscard(release: Runnable): Unit = if (root.isSingleUse) root.lease.onRelease(release.run())
+  def onDiscard(release: Runnable): Unit =
+    if (root.isSingleUse) root.lease.onRelease(if (!root.feedsACache) release.run())
 
   /** Holds the lease until the scope is closed. */
   def hold(scratch: ScratchLease): Unit = {

@@ -80,6 +80,7 @@ private[spark] final class QueryScopes private (private val context: SparkContex
     val leases = job.rdds.collect { case rdd: Leased => rdd.lease } ++ job.shuffles.flatMap(leaseOf(_, scope)) ++
       scope.map(_.root.lease)
     val holdings = leases.map(_.acquire())
+    if (QueryScopes.usesAProgramsCache(job)) scope.foreach(_.root.feedsACache = true)
     id.foreach(jobs(job) = _)
     job.outcome.onComplete { outcome =>
       jobs -= job
@@ -197,6 +198,12 @@ private[spark] object QueryScopes {
 
   private def idIn(properties: Properties): Option[String] =
     Option(properties.getProperty(Property)).orElse(Option(properties.getProperty(SQLExecution.EXECUTION_ID_KEY)))
+
+  /** A round also has Spark cache its inputs, which lie just below its leased RDD. */
+  private def usesAProgramsCache(job: SparkJob): Boolean = {
+    val inputs = job.rdds.filter(_.isInstanceOf[Leased]).flatMap(_.dependencies.map(_.rdd.id)).toSet
+    job.rdds.exists(rdd => rdd.getStorageLevel.isValid && !inputs(rdd.id))
+  }
 
   private def cancelled(reason: String) = new JoinException(JoinException.Code.CANCELLED, reason)
 
