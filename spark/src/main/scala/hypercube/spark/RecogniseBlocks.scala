@@ -87,9 +87,13 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
 /**
  * Spark optimises a subquery by itself, and may then make a join of it, as it does of LATERAL. This gives the blocks of
  * such a subquery back their written form, so that they are recognised together with the joins around them.
+ * A plan with nothing left to recognise stays as it is, since Spark requires these rules to be idempotent.
  */
 private object ReopenBlocks extends Rule[LogicalPlan] {
-  override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp {
+  override def apply(plan: LogicalPlan): LogicalPlan =
+    if (plan.exists(Joins.blockAt(_).nonEmpty)) reopen(plan) else plan
+
+  private def reopen(plan: LogicalPlan) = plan.transformUp {
     case cube: CubeJoin if cube.totals.isEmpty && cube.written.output.map(_.exprId) == cube.output.map(_.exprId) =>
       cube.written
   }
