@@ -17,6 +17,7 @@
     <module>fuzzing</module>
     <module>core</module>
     <module>spark</module>
+    <module>conformance</module>
     <module>store</module>
     <module>gateway</module>
     <module>cluster</module>
