@@ -1,0 +1,49 @@
+# Other people's tests
+
+## The problem
+
+An audit found wrong answers that none of our tests could see, because we had written every query in them ourselves. Spark ships
+333 files of SQL with golden results, and the texts of TPC-DS and TPC-H. [conformance/](../conformance/README.md) runs them with the
+extension.
+
+## Choices
+
+**Spark's harness, not a runner of our own.** The files depend on six prepared tables, on `--IMPORT`, `--SET` and `--CONFIG_DIM`, on
+three kinds of UDF, and on the masking of paths and ids. `SQLQueryTestSuite` in the test jar does all that, so we subclass it and
+replace only the comparison. Its jars register fake data sources and a session extension, which is why they have a module to themselves.
+
+**One Spark and many catalogs, not many JVMs.** Each thread has a session with its own catalog and warehouse, so the files run side
+by side and share compiled code. The engine also meets many queries at once that way.
+
+**Local mode for the golden files.** The first run used three executors. Within its first 270 or so runs of files, statements differed in
+ten files, and none of those statements had a join: `collect_list`, `first`, a `LIMIT` without an order, and sums of doubles all depend on the order in
+which shuffle blocks arrive. In local mode that order is fixed, and all ten passed. TPC-DS and TPC-H run on three executors.
+
+**Ties are broken in the query.** Many TPC-DS queries cut through ties with `LIMIT 100`. Adding every column to the `ORDER BY` leaves one
+right answer, so the rows are compared in order and nothing needs excusing.
+
+**Scale factor 0.1.** By DuckDB's own texts, 21 of the 99 queries are empty at 0.1, and 13 at 0.3, which has three times the rows.
+
+**An exception names the other right answer.** It does not switch the statement's check off.
+
+## What was found
+
+- **The optimiser's rules were not idempotent.** `ReopenBlocks` undid what `RecogniseBlocks` had just made. Spark checks this only if
+  `spark.testing` is set, which validation of plan changes does not imply, and then every query with an inner join failed. Blocks are now
+  reopened only if the plan still has one to recognise. The module sets `spark.testing`.
+- **Two statements get an answer where Spark refuses.** They have an `EXISTS` that reads both sides of a join, in its condition. The answers are
+  right, and they are the only exceptions.
+- At scale factor 0.1, q90 divides by zero with the extension and without. The test then requires the same error.
+
+A wrong guess: we expected these suites to find the audit's wrong answers, or their like. The code from before those fixes gave no wrong
+answer in TPC-DS, in TPC-H, or in the 308 runs of files that it was given. The suites guard the breadth of SQL, and do not replace the fuzzer.
+
+## Results
+
+All runs were cold, on a machine of 32 cores whose load average was between 50 and 180, so their times say nothing and are left out.
+
+| | Queries | Agree | With an answer that is not empty | Blocks in the cube | Inner joins left to Spark |
+|---|---|---|---|---|---|
+| TPC-DS, three editions | 156 | 156 | 118 | 634 | 0 |
+| TPC-H | 22 | 22 | 22 | 20 | 0 |
+
