@@ -129,6 +129,7 @@ object Joins extends PredicateHelper {
       else if (isHinted(join)) "a hint asks for one of Spark's joins"
       else if (Marks.contains(join.hint)) Marks(join.hint)
       else if (join.isStreaming) "it joins a stream"
+      else if (readsPythonResult(join)) PythonKey
       else if (join.collect { case cube: CubeJoin => cube.block.query.size }.sum + of(
           join).inputs.size > Query.MAX_ATOMS) TooMany
       else obstacle(join, of(join)).getOrElse(Dependent)
@@ -136,6 +137,15 @@ object Joins extends PredicateHelper {
   }
 
   private val TooMany = s"one round joins at most ${Query.MAX_ATOMS} tables"
+
+  /** By the time that a join is planned, Spark has moved its Python UDFs into operators below it. */
+  private def readsPythonResult(join: Join): Boolean = join.exists {
+    case python: BaseEvalPython => python.resultAttrs.exists(join.references.contains)
+    case _ => false
+  }
+
+  private val PythonKey = "a key is computed by a Python UDF, which a cell cannot call"
+
   private val Dependent = "an input depends on the rest of the query, as in a correlated subquery or a recursion"
 
   private def obstacle(root: LogicalPlan, joins: Joins): Option[String] =
@@ -145,7 +155,16 @@ object Joins extends PredicateHelper {
       Some(Dependent)
     else if (joins.inputs.map(_.outputSet.size).sum > AttributeSet(joins.inputs.flatMap(_.output)).size) {
       Some("Spark has given two inputs the same columns")
-    } else None
+    } else if (joins.afterwards.exists(isPythonKey)) Some(PythonKey)
+    else None
+
+  /** Spark joins by such a key. Testing it after the round would make a Cartesian product of the join. */
+  private def isPythonKey(condition: Expression): Boolean = condition match {
+    case Equality(left, right) =>
+      condition.exists(_.isInstanceOf[PythonUDF]) && left.references.nonEmpty && right.references.nonEmpty &&
+      left.references.intersect(right.references).isEmpty
+    case _ => false
+  }
 
   def describe(join: Join): String = {
     val kind = if (join.joinType.isInstanceOf[ExistenceJoin]) "EXISTENCE" else join.joinType.sql
