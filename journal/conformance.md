@@ -31,6 +31,9 @@ right answer, so the rows are compared in order and nothing needs excusing.
 - **The optimiser's rules were not idempotent.** `ReopenBlocks` undid what `RecogniseBlocks` had just made. Spark checks this only if
   `spark.testing` is set, which validation of plan changes does not imply, and then every query with an inner join failed. Blocks are now
   reopened only if the plan still has one to recognise. The module sets `spark.testing`.
+- **A key from a Python UDF made a Cartesian product.** A cell cannot call Python, so `udf(a.x) = udf(b.y)` was tested after the round, on
+  every pair of rows. The Python runs of `udf/postgreSQL/udf-join.sql` were still at it when we stopped them after several minutes. Such a join is
+  now left to Spark, with that reason. Other keys that a cell cannot evaluate, such as one with a scalar subquery, were not looked into.
 - **Two statements get an answer where Spark refuses.** They have an `EXISTS` that reads both sides of a join, in its condition. The answers are
   right, and they are the only exceptions.
 - At scale factor 0.1, q90 divides by zero with the extension and without. The test then requires the same error.
@@ -47,3 +50,11 @@ All runs were cold, on a machine of 32 cores whose load average was between 50 a
 | TPC-DS, three editions | 156 | 156 | 118 | 634 | 0 |
 | TPC-H | 22 | 22 | 22 | 20 | 0 |
 
+No run of all 333 files has finished yet; the machine was too busy for the time we had. The files were run in alphabetical order.
+
+| | Files reached | Failed |
+|---|---|---|
+| With the extension, up to `udf/postgreSQL/` | 287 | None, given the two exceptions |
+| Without it | 198 | None |
+
+Since those runs were stopped, they printed no count of blocks. Of the rest, only the UDF files on joins, subqueries and CTEs were run.
