@@ -47,3 +47,7 @@ SELECT a.id, b.id FROM (SELECT id, max(x + y + z) AS s FROM g GROUP BY id) a JOI
 SELECT CAST(p AS STRING), CAST(q AS STRING) FROM (SELECT id, id * 0.0D AS p FROM g) a JOIN (SELECT id, id * -0.0D AS q FROM g) b ON a.id = b.id AND p = q;
 --> 0.0 | -0.0
 --> 0.0 | -0.0
+
+-- Nor are two arrays that hold them.
+SELECT a.id FROM g a JOIN g b ON a.id = b.id WHERE array_contains(array(0.0D, 1), a.x * 10) AND array_contains(array(-0.0D, 1), b.x * 10);
+--> 1

@@ -25,6 +25,12 @@ final case class Made(value: Expression, users: Long, shown: Seq[Expression])
 /** How the scanned rows of a source become a chunk: which rows each atom keeps, and which columns are made of them. */
 final case class Selection(atoms: Int, filters: Map[Int, Filters], columns: Seq[Made]) {
 
+  /** The atoms that have the same filters. Only the hash code tells apart Spark's constants 0.0 and -0.0. */
+  val twins: Seq[(Filters, Seq[Int])] =
+    filters.toSeq.groupMap { case (_, same) => same -> same.hashCode }(_._1).toSeq.map { case ((same, _), atoms) =>
+      same -> atoms
+    }
+
   /** The key in a column, for people. */
   def name(chunk: Chunk, column: Int, row: Int): String = {
     val made = columns(column)
@@ -49,7 +55,7 @@ final class Selector(selection: Selection, stopIfCancelled: () => Unit) {
     val live = new Array[Array[Long]](selection.atoms)
     val statedRows = new Array[Long](selection.atoms)
     val stated = mutable.Map.empty[(Seq[Range], Option[Expression]), Array[Long]]
-    for ((filters, atoms) <- selection.filters.groupMap(_._2)(_._1)) {
+    for ((filters, atoms) <- selection.twins) {
       val passing = stated.getOrElseUpdate(
         (filters.stated, filters.residual),
         filters.residual.foldLeft(keep(rows, all, filters.stated))(keep(rows, _, _)))

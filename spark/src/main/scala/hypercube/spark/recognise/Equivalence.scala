@@ -1,9 +1,6 @@
 package hypercube.spark.recognise
 
-import scala.collection.mutable
-
-import hypercube.spark.columns.Words
-import org.apache.spark.sql.catalyst.expressions.{Attribute, ExprId, Expression, Literal, UnaryMinus}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, ExprId, Expression, Literal}
 import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
 
 /**
@@ -26,11 +23,7 @@ private[spark] object Equivalence {
   def holds(one: LogicalPlan, other: LogicalPlan): Boolean =
     (one eq other) || one.deterministic && key(one) == key(other)
 
-  /** Spark's literals 0.0 and -0.0 are equal, yet hash differently. This spells the second so that no map confuses them. */
-  def unambiguous(constant: Literal): Expression =
-    if (!Words.areFloating(constant.dataType) || constant.toString != "-0.0") constant
-    else UnaryMinus(Literal.default(constant.dataType))
-
+  /** Constants are taken as text, since Spark's 0.0 and -0.0 are equal. */
   private def operands(expression: Expression, name: ExprId => Any): Seq[Any] = expression.collect {
     case column: Attribute => name(column.exprId)
     case constant: Literal => constant.toString
@@ -38,15 +31,14 @@ private[spark] object Equivalence {
   }
 
   /**
-   * Each copy of a plan has columns of its own, so they are named by where they first appear. VALUES must be the very same
-   * rows, since Spark's equality of rows overlooks the sign of a zero.
+   * Each copy of a plan has columns of its own, so they are named by their place among what an operator reads. VALUES
+   * must be the very same rows, since Spark's equality of rows overlooks the sign of a zero.
    */
-  private def operands(plan: LogicalPlan): Seq[Any] = {
-    val places = mutable.Map.empty[ExprId, Int]
-    plan.collectWithSubqueries { case node => node }.reverse.flatMap { node =>
-      (node.output ++ node.expressions).map(operands(_, places.getOrElseUpdate(_, places.size))) ++
-        Some(node).collect { case local: LocalRelation => new IdentityKey(local.data) }
-    }
+  private def operands(plan: LogicalPlan): Seq[Any] = plan.collectWithSubqueries {
+    case local: LocalRelation => new IdentityKey(local.data)
+    case node =>
+      val read = (node.children ++ node.subqueries :+ node).flatMap(_.output).map(_.exprId)
+      node.expressions.map(operands(_, read.indexOf(_)))
   }
 
   private final class IdentityKey(val value: AnyRef) {

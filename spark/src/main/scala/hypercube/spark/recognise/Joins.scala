@@ -220,10 +220,7 @@ object Joins extends PredicateHelper {
     columns.collect { case alias: Alias => alias.exprId -> substitute(alias.child, below) }.toMap
 
   private[recognise] def substitute(expression: Expression, definitions: Map[ExprId, Expression]): Expression =
-    expression.transformUp {
-      case attribute: Attribute => definitions.getOrElse(attribute.exprId, attribute)
-      case constant: Literal => Equivalence.unambiguous(constant)
-    }
+    expression.transformUp { case attribute: Attribute => definitions.getOrElse(attribute.exprId, attribute) }
 
   private def isHinted(join: Join): Boolean = (join.hint.leftHint ++ join.hint.rightHint).exists(_.strategy.nonEmpty)
 }

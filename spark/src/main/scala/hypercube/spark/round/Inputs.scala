@@ -56,7 +56,7 @@ private final class Inputs(
   val scan: RDD[Rows] = new Inputs.AllSplits(desk.context, opened.map(_.scan), lease)
 
   override def twins: java.util.List[java.lang.Long] = block.sources
-    .flatMap(_.selection.filters.groupMapReduce(_._2)(1L << _._1)(_ | _).values.toSeq.sorted)
+    .flatMap(_.selection.twins.map { case (_, atoms) => atoms.map(1L << _).sum }.sorted)
     .map(Long.box)
     .asJava
 
