@@ -57,3 +57,11 @@ SELECT src, (SELECT max(b.src) FROM t b WHERE b.src <= x.src)
 FROM (SELECT src, CAST('no' || src AS INT) AS bad, row_number() OVER (ORDER BY src) AS n FROM t) x WHERE n < 2;
 --> 1 | 1
 --? left to Spark: 1
+
+-- A LIMIT that a correlated subquery reads twice, through another WITH, has all the columns that either reader needs.
+SELECT src, (WITH p AS (SELECT * FROM t ORDER BY amount LIMIT 3), q AS (SELECT * FROM p)
+             SELECT max(x.amount + y.dst) FROM q x JOIN q y ON x.src = y.src WHERE x.src = o.src) FROM t o;
+--> 1 | 102
+--> 2 | 203
+--> 3 | 301
+--? left to Spark: 1

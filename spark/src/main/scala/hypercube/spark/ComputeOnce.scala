@@ -10,6 +10,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.Plans
+import org.apache.spark.sql.types.DataType
 
 /**
  * Has each part of a query that is written once and read several times computed once, unless it is repeatable.
@@ -25,7 +26,11 @@ private final class ComputeOnce(session: SparkSession) extends Rule[LogicalPlan]
     val shared = mutable.Map.empty[AnyRef, SharedSubplan]
     plan.transformUp {
       case fence @ OptimizationFence(part, _) if Plans.isSelfContained(part) =>
-        Materialized(part.output, shared.getOrElseUpdate(fence.identity, new SharedSubplan(session, part)))
+        val first = shared.getOrElseUpdate(fence.identity, new SharedSubplan(session, part))
+        assert(
+          DataType.equalsIgnoreNullability(part.schema, first.plan.schema),
+          s"Two copies differ: ${part.output} and ${first.plan.output}")
+        Materialized(part.output, first)
       case OptimizationFence(part, _) => part
     }
   }

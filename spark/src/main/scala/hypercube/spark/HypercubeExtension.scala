@@ -5,10 +5,12 @@ import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
+import org.apache.spark.sql.hypercube.Plans
 
 /** Installs the join: `spark.sql.extensions=hypercube.spark.HypercubeExtension`. */
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
+    Plans.avoidCteIdClashes()
     extensions.injectPlanNormalizationRule(_ => KeepCorrelationUnderLimit)
     extensions.injectPlanNormalizationRule(session => new MarkUnrepeatable(session.asInstanceOf[SparkSession]))
     extensions.injectOptimizerRule(_ => SettleMarks)
@@ -19,7 +21,7 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPlannerStrategy(session => new PlanCubeJoins(session.asInstanceOf[SparkSession]))
     extensions.injectPlannerStrategy(_ => ExplainCube)
     extensions.injectPlannerStrategy(_ => PlanUnknownRowCount)
-    Seq(KeepOrderUnderLimit, ReadOutputOnce).foreach(injectExchangeRule(extensions, _))
+    Seq(KeepOrderUnderLimit, ReadOutputOnce, SortBeforeDrawing).foreach(injectExchangeRule(extensions, _))
     extensions.injectQueryStageOptimizerRule(new CountOtherRows(_))
     extensions.injectTableFunction(RingsFunction.description)
   }

@@ -11,7 +11,7 @@ import org.apache.spark.sql.catalyst.expressions.codegen.CodegenFallback
 import org.apache.spark.sql.catalyst.optimizer.PullupCorrelatedPredicates
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, INNER_LIKE_JOIN, PLAN_EXPRESSION}
+import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, INNER_LIKE_JOIN, LATERAL_JOIN, PLAN_EXPRESSION}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.Plans
 import org.apache.spark.sql.hypercube.Plans.readsOuterRows
@@ -31,30 +31,55 @@ private final class MarkUnrepeatable(session: SparkSession) extends Rule[Logical
    * block gives its rows in another order each time. So each unrepeatable step above a join becomes one WITH.
    */
   private def nameTwins(plan: LogicalPlan): LogicalPlan = {
-    val copies = plan
-      .collectWithSubqueries { case step if isShareableChoice(step) => step }
-      .groupMapReduce(Equivalence.key)(_ => 1)(_ + _)
+    def choices(part: LogicalPlan) = part.collectWithSubqueries {
+      case step if isShareableChoice(step) => twinKey(step)
+    }
+    val twins = choices(plan).groupBy(identity).filter(_._2.size > 1).keySet
     val definitions = mutable.LinkedHashMap.empty[Any, CTERelationDef]
     def named(part: LogicalPlan): LogicalPlan =
       if (Plans.isCached(session, part)) part
-      else if (!isShareableChoice(part) || copies(Equivalence.key(part)) == 1) mapBelow(part)(named)
+      else if (!isShareableChoice(part) || !twins(twinKey(part))) mapBelow(part)(named)
       else {
-        val key = Equivalence.key(part)
-        if (!definitions.contains(key)) definitions(key) = CTERelationDef(mapBelow(part)(named))
+        val key = twinKey(part)
+        if (!definitions.contains(key)) {
+          val body = mapBelow(part)(named)
+          definitions(key) = CTERelationDef(body, id = -1L - definitions.size)
+        }
         CTERelationRef(definitions(key).id, _resolved = true, part.output, isStreaming = false)
       }
-    if (copies.values.forall(_ == 1)) plan
-    else if (plan.isInstanceOf[Command]) plan.mapChildren(nameTwins)
-    else Some(named(plan)).filter(_ => definitions.nonEmpty).fold(plan)(WithCTE(_, definitions.values.toSeq))
+    // As low as it can be, and with fixed numbers, the WITH is the same in a cached DataFrame and in a query over it.
+    def definedAtLowest(part: LogicalPlan): LogicalPlan =
+      part.children.find(choices(_).count(twins) == choices(plan).count(twins)) match {
+        case Some(holder) => part.mapChildren(child => if (child eq holder) definedAtLowest(child) else child)
+        case None if part.isInstanceOf[Command] => part
+        case None =>
+          Some(named(part)).filter(_ => definitions.nonEmpty).fold(part)(WithCTE(_, definitions.values.toSeq))
+      }
+    if (twins.isEmpty) plan else definedAtLowest(plan)
   }
 
-  /** A user's function that is called in two places draws twice, and a JVM object cannot be stored. */
+  /** Each copy of a WITH numbers its definitions anew. */
+  private def twinKey(step: LogicalPlan): Any = {
+    val ids = definitionsIn(step).keys.toSeq.sorted
+    Equivalence.key(step.transformUpWithSubqueries {
+      case cte: CTERelationDef => cte.copy(id = ids.indexOf(cte.id).toLong)
+      case use: CTERelationRef => use.copy(cteId = ids.indexOf(use.cteId).toLong)
+    })
+  }
+
+  /** A step that reads a WITH is shared along with it. A JVM object cannot be stored. */
   private def isShareableChoice(step: LogicalPlan): Boolean =
-    step.containsPattern(INNER_LIKE_JOIN) && !isRepeatableStep(step) && Plans.isSelfContained(step) &&
-      !step.output.exists(_.dataType.isInstanceOf[ObjectType]) && !step.exists(_.expressions.exists(_.exists {
-        case call: UserDefinedExpression => !call.deterministic
-        case _ => false
-      }))
+    step.containsAnyPattern(INNER_LIKE_JOIN, LATERAL_JOIN) &&
+      !(if (step.isInstanceOf[WithCTE]) isRepeatable(step) else isRepeatableStep(step)) && Plans.isSelfContained(
+        step) &&
+      !step.output.exists(_.dataType.isInstanceOf[ObjectType]) && !step.exists(
+        _.expressions.exists(_.exists(hasNoSeed)))
+
+  /** Two calls of such a function look alike, but each is meant to draw for itself. */
+  private def hasNoSeed(call: Expression): Boolean = call match {
+    case _: ExpressionWithRandomSeed | _: MonotonicallyIncreasingID | _: SparkPartitionID => false
+    case _ => !call.deterministic && call.children.forall(_.deterministic)
+  }
 
   /**
    * Spark inlines a WITH at each place that reads it, unless it is not deterministic. In a correlated subquery it must
@@ -65,12 +90,18 @@ private final class MarkUnrepeatable(session: SparkSession) extends Rule[Logical
     lazy val definitions = definitionsIn(plan)
     def variesOnceInlined(cte: CTERelationDef): Boolean = !isRepeatable(cte.child) ||
       references(cte).filter(uses(_) == 1).flatMap(definitions.get).exists(variesOnceInlined)
-    def mark(cte: CTERelationDef, inCorrelatedSubquery: Boolean) =
-      if (uses(cte.id) < 2 || !variesOnceInlined(cte)) cte
-      else if (inCorrelatedSubquery) cte.copy(child = fenced(makesAChoice, isPrunable = false)(cte.child))
-      else cte.copy(child = Filter(NondeterministicTrue(), cte.child))
-    plan.transformUpWithSubqueriesAndPruning(_.containsPattern(CTE)) { case whole: WithCTE =>
-      whole.copy(cteDefs = whole.cteDefs.map(mark(_, readsOuterRows(whole))))
+    def isCopied(cte: CTERelationDef) = uses(cte.id) > 1 && variesOnceInlined(cte)
+    if (!plan.containsPattern(CTE)) plan
+    else {
+      val inlined = plan
+        .collectWithSubqueries { case whole: WithCTE if readsOuterRows(whole) => whole.cteDefs.filter(isCopied) }
+        .flatten
+        .flatMap(cte => cte.id +: reached(cte, definitions))
+      plan.transformUpWithSubqueries {
+        case cte: CTERelationDef if inlined.contains(cte.id) =>
+          cte.mapChildren(fenced(makesAChoice, isPrunable = false))
+        case cte: CTERelationDef if isCopied(cte) => cte.mapChildren(Filter(NondeterministicTrue(), _))
+      }
     }
   }
 
@@ -106,10 +137,7 @@ private final class MarkUnrepeatable(session: SparkSession) extends Rule[Logical
     if (!plan.containsPattern(PLAN_EXPRESSION) || isRepeatable(plan)) plan
     else {
       val definitions = definitionsIn(plan)
-      def reached(part: LogicalPlan): Seq[Long] = references(part).distinct.flatMap { id =>
-        id +: definitions.get(id).toSeq.flatMap(reached)
-      }
-      val read = plan.collectWithSubqueries { case node if readers(node) => reached(node) }.flatten.toSet
+      val read = plan.collectWithSubqueries { case node if readers(node) => reached(node, definitions) }.flatten.toSet
       plan.transformUpWithSubqueries {
         case cte: CTERelationDef if read(cte.id) => mapBelow(cte)(fenced(steps, isPrunable = true))
         case node if readers(node) => mapBelow(node)(fenced(steps, isPrunable = true))
@@ -120,6 +148,10 @@ private final class MarkUnrepeatable(session: SparkSession) extends Rule[Logical
     if (plan.isInstanceOf[OptimizationFence] || Plans.isCached(session, plan)) plan
     else if (steps(plan) && !readsOuterRows(plan)) OptimizationFence(plan, isPrunable)(new Object)
     else mapBelow(plan)(fenced(steps, isPrunable))
+
+  /** Each WITH that the part reads, itself or through another. */
+  private def reached(part: LogicalPlan, definitions: Map[Long, CTERelationDef]): Seq[Long] =
+    references(part).distinct.flatMap(id => id +: definitions.get(id).toSeq.flatMap(reached(_, definitions)))
 
   private def references(part: LogicalPlan): Seq[Long] =
     part.collectWithSubqueries { case use: CTERelationRef => use.cteId }

@@ -19,7 +19,9 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Observation;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef$;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Tag;
@@ -199,6 +201,28 @@ class ActionsTest {
         var joined = stacked.apply(spark.range(3).withColumn("c", col("id"))).join(spark.range(2), "id");
         var all = stacked.apply(joined).join(spark.range(1, 9), "id");
         assertEquals(new Answer(List.of("1 | 101")), Answer.of(all));
+    }
+
+    /** The definitions get the numbers 1 to 3 in a JVM's second query, and are renumbered 0 to 2. */
+    @Test
+    void aNestedWithReadsItsOwnDefinitionInAJvmsFirstQueries() {
+        CTERelationDef$.MODULE$.curId().set(1);
+        new HypercubeExtension().apply(new SparkSessionExtensions());
+        var query =
+                "WITH x AS (SELECT 1 v), y AS (SELECT 2 v) SELECT (WITH z AS (SELECT * FROM y) SELECT max(v) FROM z), v FROM x";
+        assertEquals(List.of("2 | 1"), Answer.of(spark.sql(query)).rows());
+    }
+
+    @Test
+    void aCacheOfTwinsServesLaterQueries() {
+        var numbered = spark.sql("SELECT id, rand() AS drawn FROM range(9) JOIN range(9) USING (id)");
+        var pairs = numbered.as("p").join(numbered.as("q"), "drawn").cache();
+        try {
+            var later = pairs.groupBy().count().queryExecution().optimizedPlan();
+            assertTrue(later.toString().contains("InMemoryRelation"), later::toString);
+        } finally {
+            pairs.unpersist();
+        }
     }
 
     @Test

@@ -128,6 +128,18 @@ class ArbitraryChoicesTest {
                 200_000, spark.read().parquet(folder + "/" + number.length()).count());
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "WITH j AS (SELECT id FROM acc JOIN acc USING (id)) SELECT id, monotonically_increasing_id() AS n FROM j",
+                "SELECT id, monotonically_increasing_id() AS n FROM acc x, LATERAL (SELECT 1 FROM acc y WHERE y.id = x.id)"
+            })
+    void soDoesAView(String numbered) {
+        spark.sql("CREATE OR REPLACE TEMP VIEW numbered AS " + numbered);
+        Outcome.of(spark, "SELECT count(*) FROM numbered p JOIN numbered q USING (n) WHERE p.id = q.id")
+                .assertAnswer(new Answer(List.of("200000")));
+    }
+
     @Test
     void aCachedChoiceIsReadFromTheCache() {
         var some = spark.sql("SELECT id + 1 AS id FROM (SELECT a.id FROM acc a JOIN acc b USING (id) LIMIT 100)")
@@ -150,21 +162,36 @@ class ArbitraryChoicesTest {
     /** Whichever row of a risk gets a number, that number meets exactly one row of the other table. */
     @Test
     void anInputThatCannotBeComputedAgainOutlivesAnExecutor() {
-        var fuse = folder.resolve("blown").toString();
+        assertEachIdOnceThoughAnExecutorDies("""
+                SELECT crash_once(n.id + b.id - n.place) AS id
+                FROM (SELECT id, row_number() OVER (PARTITION BY id % 100 ORDER BY risk) AS place FROM acc) n
+                JOIN acc b ON b.id = n.place""");
+    }
+
+    /** The executor dies when the first reducers have finished, and the join's tasks that it ran are run again. */
+    @Test
+    void rowsThatAreDealtOutAtRandomOutliveAnExecutor() {
+        assertEachIdOnceThoughAnExecutorDies("""
+                SELECT if(spark_partition_id() < 40, id, crash_once(id)) AS id
+                FROM (SELECT /*+ REPARTITION(64, salt) */ *
+                      FROM (SELECT x.id, rand() AS salt FROM acc x JOIN acc y ON y.id = x.id * 7 % 200000))""");
+    }
+
+    private static void assertEachIdOnceThoughAnExecutorDies(String ids) {
+        var fuse = folder.resolve("blown-" + ids.hashCode()).toString();
         UDF1<Long, Long> crashOnce = value -> {
             if (new File(fuse).createNewFile()) Runtime.getRuntime().halt(1);
             return value;
         };
         spark.udf().register("crash_once", udf(crashOnce, DataTypes.LongType).asNondeterministic());
         spark.conf().set("spark.hypercube.workers", 32);
+        spark.conf().set("spark.hypercube.slices", 4);
         try {
-            Outcome.of(spark, """
-                    SELECT count(*), count(DISTINCT id), sum(id) FROM (
-                      SELECT crash_once(n.id + b.id - n.place) AS id
-                      FROM (SELECT id, row_number() OVER (PARTITION BY id % 100 ORDER BY risk) AS place FROM acc) n
-                      JOIN acc b ON b.id = n.place)""").assertAnswer(new Answer(List.of("200000 | 200000 | 19999900000")));
+            Outcome.of(spark, "SELECT count(*), count(DISTINCT id), sum(id) FROM (%s)".formatted(ids))
+                    .assertAnswer(new Answer(List.of("200000 | 200000 | 19999900000")));
         } finally {
             spark.conf().unset("spark.hypercube.workers");
+            spark.conf().unset("spark.hypercube.slices");
         }
         assertTrue(new File(fuse).exists(), "an executor died");
     }

@@ -31,6 +31,12 @@ object Plans {
   def readsOuterRows(part: LogicalPlan): Boolean =
     part.exists(_.expressions.exists(_.exists(_.isInstanceOf[OuterReference])))
 
+  /**
+   * Spark renumbers each query's WITH definitions from 0, and takes a new number for an old one if a nested WITH meets
+   * both. A JVM's first queries could then read the wrong definition, so the old numbers start far above the new.
+   */
+  def avoidCteIdClashes(): Unit = CTERelationDef.curId.accumulateAndGet(1L << 32, math.max)
+
   /** Whether Spark will read the whole of this part from its cache. */
   def isCached(session: SparkSession, part: LogicalPlan): Boolean = {
     val cache = session.sharedState.cacheManager
