@@ -84,3 +84,8 @@ WITH least AS (SELECT * FROM e ORDER BY src LIMIT 2) SELECT src FROM least WHERE
 WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r)
 SELECT count(*) FROM (SELECT * FROM r LIMIT 3) x JOIN (SELECT * FROM r LIMIT 5) y USING (n);
 --> 3
+
+-- A key that needs a subquery is computed by its input, so that the join is no Cartesian product.
+SELECT count(*) FROM range(100000) a JOIN range(100000) b ON a.id = b.id + (SELECT max(dst) FROM e);
+--> 99992
+--? plan: .key

@@ -1,6 +1,6 @@
 package hypercube.spark
 
-import hypercube.spark.recognise.{BlockReader, CubeJoin, Joins, Materialized, Totals}
+import hypercube.spark.recognise.{BlockReader, CubeJoin, Fallbacks, Joins, Materialized, Totals}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -16,13 +16,13 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
 
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!appliesTo(plan)) plan
-    else
-      Joins
-        .leavingFileReadersToSpark(plan)
-        .transformAllExpressions(readersOfSharedCtes)
-        .transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) { case node =>
-          recognise(node).fold(node)(keepingOutput(node, _))
-        }
+    else {
+      val ready =
+        Joins.withKeysComputedBelow(Fallbacks.belowFileReaders(plan.transformAllExpressions(readersOfSharedCtes)))
+      ready.transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) { case node =>
+        recognise(node).fold(node)(keepingOutput(node, _))
+      }
+    }
 
   /** A subquery has had its turn already, but could not then use a WITH that belongs to the query around it. */
   private def readersOfSharedCtes: PartialFunction[Expression, Expression] = {
@@ -31,7 +31,8 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
   }
 
   def whyNot(join: Join): String =
-    if (Settings.isEnabled(conf)) Joins.leftToSpark(join) else s"${Joins.describe(join)}: pairwise joins were asked for"
+    s"${Fallbacks.describe(join)}: ${if (Settings.isEnabled(conf)) Fallbacks.reason(join)
+      else "pairwise joins were asked for"}"
 
   private def recognise(node: LogicalPlan): Option[LogicalPlan] = node match {
     case whole @ Aggregate(_, _, input: Project, _) if input.deterministic =>

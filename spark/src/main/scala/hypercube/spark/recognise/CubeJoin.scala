@@ -13,7 +13,7 @@ final case class CubeJoin(output: Seq[Attribute], block: Block, totals: Option[T
     extends LeafNode {
 
   /** What runs instead if a key or a filter raises an error on some row of an input. */
-  def fallback: LogicalPlan = Joins.leavingLastToSpark(written)
+  def fallback: LogicalPlan = Fallbacks.afterInputError(written)
 
   override def innerChildren: Seq[QueryPlan[_]] = block.sources.map(_.plan)
 

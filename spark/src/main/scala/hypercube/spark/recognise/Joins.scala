@@ -1,10 +1,7 @@
 package hypercube.spark.recognise
 
-import hypercube.core.query.Query
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.{ExistenceJoin, InnerLike}
 import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.hypercube.Plans
 import org.apache.spark.sql.types.DateType
 
 /**
@@ -49,30 +46,21 @@ final case class Joins(
 }
 
 object Joins extends PredicateHelper {
-
   private val MostInlinedNodes = 1000
 
-  private val FailedEarly = JoinHint(Some(HintInfo()), None)
-  private val NamesItsFile = JoinHint(None, Some(HintInfo()))
-
-  /** Hints that ask for nothing, with what we mean by them. Spark's optimiser keeps a hint on its join. */
-  private val Marks = Map(
-    FailedEarly -> "a key or a filter raised an error on a row that an earlier join may remove",
-    NamesItsFile -> "the query asks which file a row came from, and a cell does not know"
-  )
-
   /** The block at `root`, if there is one that a round can run. */
-  def blockAt(root: LogicalPlan): Option[Joins] = Option.when(startAt(root))(of(root)).filter(obstacle(root, _).isEmpty)
+  def blockAt(root: LogicalPlan): Option[Joins] =
+    Option.when(startAt(root))(of(root)).filter(Fallbacks.ofBlock(root, _).isEmpty)
 
   /** Whether the plan is an inner join, or only filters and projections away from one. */
-  private def startAt(plan: LogicalPlan): Boolean = plan match {
-    case join: Join => join.joinType.isInstanceOf[InnerLike] && !isHinted(join) && !Marks.contains(join.hint)
+  private[recognise] def startAt(plan: LogicalPlan): Boolean = plan match {
+    case join: Join => Fallbacks.ofJoin(join).isEmpty
     case Filter(condition, child) => condition.deterministic && startAt(child)
     case project @ Project(columns, child) => columns.forall(isPlain) && startAt(child) && isCheapToInline(project)
     case _ => false
   }
 
-  private def of(plan: LogicalPlan): Joins = plan match {
+  private[recognise] def of(plan: LogicalPlan): Joins = plan match {
     case _ if !startAt(plan) => Joins(Seq(plan), Nil, Nil, Map.empty)
     case Join(left, right, _, condition, _) =>
       val (l, r) = (of(left), of(right))
@@ -105,70 +93,23 @@ object Joins extends PredicateHelper {
       }
   }
 
-  /** The same joins, of which Spark is to do the last. Each of that one's sides is a block of its own. */
-  def leavingLastToSpark(plan: LogicalPlan): LogicalPlan = plan match {
-    case join: Join => join.copy(hint = FailedEarly)
-    case _ => plan.mapChildren(leavingLastToSpark)
-  }
-
-  /** Leaves to Spark the joins below `input_file_name()` and its like, which ask the task what it is scanning. */
-  def leavingFileReadersToSpark(plan: LogicalPlan): LogicalPlan = plan.transformDown {
-    case reader if reader.expressions.exists(_.exists(asksForItsFile)) =>
-      reader.transformDown { case join: Join if startAt(join) => join.copy(hint = NamesItsFile) }
-  }
-
-  private def asksForItsFile(expression: Expression): Boolean = expression match {
-    case _: InputFileName | _: InputFileBlockStart | _: InputFileBlockLength => true
-    case _ => false
-  }
-
-  /** Why the join is not in a round. */
-  def leftToSpark(join: Join): String = {
-    val reason =
-      if (!join.joinType.isInstanceOf[InnerLike]) "only inner joins run in the cube"
-      else if (isHinted(join)) "a hint asks for one of Spark's joins"
-      else if (Marks.contains(join.hint)) Marks(join.hint)
-      else if (join.isStreaming) "it joins a stream"
-      else if (readsPythonResult(join)) PythonKey
-      else if (join.collect { case cube: CubeJoin => cube.block.query.size }.sum + of(
-          join).inputs.size > Query.MAX_ATOMS) TooMany
-      else obstacle(join, of(join)).getOrElse(Dependent)
-    s"${describe(join)}: $reason"
-  }
-
-  private val TooMany = s"one round joins at most ${Query.MAX_ATOMS} tables"
-
-  /** By the time that a join is planned, Spark has moved its Python UDFs into operators below it. */
-  private def readsPythonResult(join: Join): Boolean = join.exists {
-    case python: BaseEvalPython => python.resultAttrs.exists(join.references.contains)
-    case _ => false
-  }
-
-  private val PythonKey = "a key is computed by a Python UDF, which a cell cannot call"
-
-  private val Dependent = "an input depends on the rest of the query, as in a correlated subquery or a recursion"
-
-  private def obstacle(root: LogicalPlan, joins: Joins): Option[String] =
-    if (joins.inputs.size > Query.MAX_ATOMS) Some(TooMany)
-    else if (joins.inputs.exists(Plans.isObserved)) Some("an input is observed, and its metrics would be lost")
-    else if (Plans.readsOuterRows(root) || !joins.inputs.forall(Plans.isSelfContained))
-      Some(Dependent)
-    else if (joins.inputs.map(_.outputSet.size).sum > AttributeSet(joins.inputs.flatMap(_.output)).size) {
-      Some("Spark has given two inputs the same columns")
-    } else if (joins.afterwards.exists(isPythonKey)) Some(PythonKey)
-    else None
-
-  /** Spark joins by such a key. Testing it after the round would make a Cartesian product of the join. */
-  private def isPythonKey(condition: Expression): Boolean = condition match {
-    case Equality(left, right) =>
-      condition.exists(_.isInstanceOf[PythonUDF]) && left.references.nonEmpty && right.references.nonEmpty &&
-      left.references.intersect(right.references).isEmpty
-    case _ => false
-  }
-
-  def describe(join: Join): String = {
-    val kind = if (join.joinType.isInstanceOf[ExistenceJoin]) "EXISTENCE" else join.joinType.sql
-    s"$kind JOIN${join.condition.fold("")(on => s" ON ${on.sql}")}"
+  /**
+   * Has each side of an inner join compute those of its keys that a cell cannot, as with a subquery or a Python UDF.
+   * Tested after the round, such an equality would leave the join a Cartesian product.
+   */
+  def withKeysComputedBelow(plan: LogicalPlan): LogicalPlan = plan.transformUp {
+    case join @ Join(left, right, _, Some(condition), _) if startAt(join) && !isPlain(condition) =>
+      def side(value: Expression) = join.children.indexWhere(value.references subsetOf _.outputSet)
+      val keys = conjuncts(condition).flatMap {
+        case Equality(x, y) if x.references.nonEmpty && y.references.nonEmpty && Set(side(x), side(y)) == Set(0, 1) =>
+          Seq(x, y).filterNot(isPlain).map(Alias(_, "key")())
+        case _ => Nil
+      }
+      val computed = condition.transformDown { case value => keys.find(_.child eq value).fold(value)(_.toAttribute) }
+      val sides = Seq(left, right).zipWithIndex.map { case (rows, index) =>
+        Some(keys.filter(side(_) == index)).filter(_.nonEmpty).fold(rows)(own => Project(rows.output ++ own, rows))
+      }
+      if (keys.isEmpty) join else Project(join.output, join.copy(condition = Some(computed)).withNewChildren(sides))
   }
 
   /** The most blocks that must run one after another to compute the plan. */
@@ -221,6 +162,4 @@ object Joins extends PredicateHelper {
 
   private[recognise] def substitute(expression: Expression, definitions: Map[ExprId, Expression]): Expression =
     expression.transformUp { case attribute: Attribute => definitions.getOrElse(attribute.exprId, attribute) }
-
-  private def isHinted(join: Join): Boolean = (join.hint.leftHint ++ join.hint.rightHint).exists(_.strategy.nonEmpty)
 }
