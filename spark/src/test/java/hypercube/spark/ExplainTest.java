@@ -5,8 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -32,6 +35,22 @@ class ExplainTest {
         assertEquals(List.of(), explained.leftOut());
         assertEquals(run.rows(), explained.rows());
         assertEquals(run.fallbacks().size(), explained.fallbacks().size());
+    }
+
+    /** Spark gives each of these blocks a stage of its own, and the subquery's comes first. */
+    @Test
+    void blocksSideBySideAreAllEstimatedBeforeAnyRowMoves() {
+        var count = "SELECT count(*) FROM t a JOIN t b ON b.src = a.dst WHERE a.src > ";
+        var query = T + "%1$s 1 UNION ALL %1$s 2 UNION ALL SELECT (%1$s 3)".formatted(count);
+        var watch = new AtomicReference<Watch>();
+        var movedByEstimate = new CopyOnWriteArrayList<Long>();
+        watch.set(Hypercube.watch(
+                spark, estimate -> movedByEstimate.add(watch.get().report().shuffledRows())));
+        try (var open = watch.get()) {
+            assertEquals(3, spark.sql(query).collectAsList().size());
+            assertEquals(open.report().estimate().rows(), open.report().shuffledRows());
+        }
+        assertEquals(List.of(0L, 0L, 0L), movedByEstimate);
     }
 
     @ParameterizedTest

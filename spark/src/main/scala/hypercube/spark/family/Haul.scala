@@ -75,7 +75,7 @@ private object Haul {
       QueryScopes.of(session.sparkContext).apart { scope =>
         val round = new Round(session, scope, envelope.block, tuning, progress, members)
         val mostBytes = allowance(session, envelope, tuning, round.draft)
-        val joined = round.run(totals = None, audience)
+        val joined = round.prepare(totals = None, audience)()
         rowsHaveMoved = true
         val tuples = gather(joined, schemaOf(envelope.columns), mostBytes)
         audience.moved(tuples.map(_.count.toLong).sum)

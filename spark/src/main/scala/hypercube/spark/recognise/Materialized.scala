@@ -1,5 +1,7 @@
 package hypercube.spark.recognise
 
+import java.util.concurrent.atomic.AtomicBoolean
+
 import hypercube.spark.columns.PackedRows
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.rdd.RDD
@@ -17,10 +19,18 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan) {
 
   def optimised: LogicalPlan = execution.optimizedPlan
 
-  lazy val rows: RDD[InternalRow] = QueryScopes.of(session.sparkContext).inQuery { scope =>
+  private val isCounted = new AtomicBoolean
+
+  private lazy val stored = QueryScopes.of(session.sparkContext).inQuery { scope =>
     val schema = plan.schema
     val packed = execution.executedPlan.execute().mapPartitions(PackedRows.all(_, schema))
-    ReplicatedRdd.of(packed, scope.onDiscard).flatMap(_.rows)
+    ReplicatedRdd.of(packed, scope.onDiscard)(_.count)
+  }
+
+  /** @param count tells the first reader how many rows were sent to a second executor */
+  def rows(count: Long => Unit): RDD[InternalRow] = {
+    if (!isCounted.getAndSet(true)) count(stored.copiedRows)
+    stored.flatMap(_.rows)
   }
 
   override def toString: String = "computed once"

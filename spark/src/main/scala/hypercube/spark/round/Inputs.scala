@@ -74,6 +74,9 @@ private final class Inputs(
 
   override def bytesReceived: Long = received
 
+  /** The rows of inputs that were stored on a second executor. */
+  def copiedRows: Long = opened.map(_.scan).collect { case stored: ReplicatedRdd[_] => stored.copiedRows }.sum
+
   def errand(pass: Pass[_ <: AnyRef]): Errand = Errand(round, block.query, readings, restrictions, pass, settings)
 
   /** None if there is no split at all. */
@@ -166,7 +169,7 @@ private final class Inputs(
       val scan = Scans.rows(session, source.plan, source.scanned, source.hint)
       if (Repeatability.isPlain(source.plan)) new Opened(scan, Keeping.ForRound(scan.id), None)
       else if (!Repeatability.isRepeatable(source.plan)) {
-        new Opened(ReplicatedRdd.of(scan, scope.onDiscard), Keeping.BySpark, None)
+        new Opened(ReplicatedRdd.of(scan, scope.onDiscard)(_.size), Keeping.BySpark, None)
       } else {
         lease.onRelease(scan.unpersist())
         new Opened(scan.persist(StorageLevel.MEMORY_AND_DISK), Keeping.BySpark, None)

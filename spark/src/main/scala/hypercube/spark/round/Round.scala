@@ -63,8 +63,10 @@ private[spark] final class Round(
     progress.estimate.get
   }
 
-  def run(totals: Option[Totals], audience: Audience): RDD[InternalRow] = {
+  /** Does all up to the estimate. The result waits for memory, and then gives the join, whose rows move when it is read. */
+  def prepare(totals: Option[Totals], audience: Audience): () => RDD[InternalRow] = {
     audience.follow(progress)
+    audience.moved(inputs.copiedRows)
     val ticket = desk.traffic.enter()
     val place = new desk.procession.Place
     def leaveQueues(): Unit = {
@@ -75,18 +77,23 @@ private[spark] final class Round(
     val ready = map(inTurn(place, audience), Some(ticket))
     inputs.release()
     audience.announce()
-    progress.enter("join")
-    ready.fold[RDD[InternalRow]] {
+    ready.fold[() => RDD[InternalRow]] {
+      progress.enter("join")
       leaveQueues()
-      desk.context.parallelize(Seq.empty[InternalRow], 1)
+      () => desk.context.parallelize(Seq.empty[InternalRow], 1)
     } { work =>
-      place.mapped(() => work.placement.openSeats)
-      audience.heldBack(admit(ticket, work))
       def claimed(fetchMillis: Long): Unit = {
         progress.fetched(fetchMillis)
         if (work.placement.openSeats == 0) leaveQueues() else ticket.beginJoining()
       }
-      join(work, totals, claimed)
+      val joined = join(work, totals, claimed)
+      place.mapped(() => 0)
+      () => {
+        progress.enter("join")
+        place.mapped(() => work.placement.openSeats)
+        audience.heldBack(admit(ticket, work))
+        joined
+      }
     }
   }
 

@@ -16,6 +16,9 @@ import org.apache.spark.storage.{RDDBlockId, StorageLevel}
 final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD[T](owner, Nil) {
   @transient private var stored: Array[ReplicatedRdd.Stored] = _
 
+  /** How many rows were sent to a second executor. */
+  def copiedRows: Long = if (context.isLocal) 0 else stored.map(_.rows).sum
+
   override protected def getPartitions: Array[Partition] = stored.toArray
 
   override protected def getPreferredLocations(partition: Partition): Seq[String] =
@@ -31,30 +34,34 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
 }
 
 object ReplicatedRdd {
-  private final case class Stored(index: Int, block: RDDBlockId, location: String) extends Partition
+  private final case class Stored(index: Int, block: RDDBlockId, location: String, rows: Long) extends Partition
 
   /**
-   * Computes the rows now.
+   * Computes the batches of rows now.
    *
    * @param own is given the way to delete them. Otherwise they stay for as long as anybody has the result
    */
-  def of[T: ClassTag](rows: RDD[T], own: Runnable => Unit): ReplicatedRdd[T] = {
-    val context = rows.context
+  def of[T: ClassTag](batches: RDD[T], own: Runnable => Unit)(rowsIn: T => Int): ReplicatedRdd[T] = {
+    val context = batches.context
     val replicated = new ReplicatedRdd[T](context)
     context.cleaner.foreach(_.registerRDDForCleanup(replicated))
     val id = replicated.id
     own(() => if (!context.isStopped) context.unpersistRDD(id, blocking = false))
     val level = if (context.isLocal) StorageLevel.MEMORY_AND_DISK else StorageLevel.MEMORY_AND_DISK_2
-    replicated.stored = context.runJob(rows, store[T](id, level))
+    replicated.stored = context.runJob(batches, store(id, level, rowsIn) _)
     replicated
   }
 
-  private def store[T: ClassTag](rdd: Int, level: StorageLevel): (TaskContext, Iterator[T]) => Stored = (task, rows) =>
-    {
-      val blocks = SparkEnv.get.blockManager
-      val block = RDDBlockId(rdd, task.taskAttemptId().toInt & Int.MaxValue)
-      if (!blocks.putIterator(block, rows, level)) throw new SparkException(s"$block could not be stored")
-      val here = blocks.blockManagerId
-      Stored(task.partitionId(), block, ExecutorCacheTaskLocation(here.host, here.executorId).toString)
+  private def store[T: ClassTag](rdd: Int, level: StorageLevel, rowsIn: T => Int)(
+      task: TaskContext,
+      batches: Iterator[T]) = {
+    val blocks = SparkEnv.get.blockManager
+    val block = RDDBlockId(rdd, task.taskAttemptId().toInt & Int.MaxValue)
+    var rows = 0L
+    if (!blocks.putIterator(block, batches.tapEach(rows += rowsIn(_)), level)) {
+      throw new SparkException(s"$block could not be stored")
     }
+    val here = blocks.blockManagerId
+    Stored(task.partitionId(), block, ExecutorCacheTaskLocation(here.host, here.executorId).toString, rows)
+  }
 }
