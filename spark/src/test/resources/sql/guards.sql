@@ -61,3 +61,7 @@ SELECT x.total FROM totals x JOIN totals y ON x.total = y.total WHERE x.kind = '
 SELECT a.id FROM (SELECT id, max(ref) AS ref FROM a GROUP BY id) a JOIN b ON b.id = a.id + 10
 WHERE try_to_number(ref, '99') IS NOT NULL AND CAST(ref AS INT) > 10;
 --> 1
+
+-- A part that a condition has twice, as BETWEEN makes it, is not computed before its guard.
+SELECT count(*) FROM a JOIN b ON b.id = a.id + 10 AND (b.id > 11 OR a.parts <> 0 AND b.amount / a.parts BETWEEN 0 AND 60);
+--> 2

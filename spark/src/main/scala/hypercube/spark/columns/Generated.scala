@@ -1,5 +1,7 @@
 package hypercube.spark.columns
 
+import scala.util.Try
+
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen._
@@ -8,8 +10,11 @@ import org.apache.spark.sql.types.DataType
 
 /** Spark's generated code for deterministic, bound expressions. Each instance is for one thread. */
 object Generated {
+
+  /** As in Spark's own joins, a repeated part is not computed ahead, since it may have a guard before it. */
   def predicate(condition: Expression): BasePredicate = {
-    val predicate = Predicate.create(reusable(condition))
+    val predicate = Try(GeneratePredicate.generate(reusable(condition), useSubexprElimination = false))
+      .getOrElse(Predicate.createInterpreted(reusable(condition)))
     predicate.initialize(0)
     predicate
   }
