@@ -51,3 +51,8 @@ SELECT CAST(p AS STRING), CAST(q AS STRING) FROM (SELECT id, id * 0.0D AS p FROM
 -- Nor are two arrays that hold them.
 SELECT a.id FROM g a JOIN g b ON a.id = b.id WHERE array_contains(array(0.0D, 1), a.x * 10) AND array_contains(array(-0.0D, 1), b.x * 10);
 --> 1
+
+-- Spark does not take one floating sum for another either.
+SELECT x + y + z, z + y + x FROM g WHERE id = 1;
+--> 0.6000000000000001 | 0.6
+--? rounds: 0

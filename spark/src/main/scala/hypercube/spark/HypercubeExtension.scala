@@ -11,9 +11,11 @@ import org.apache.spark.sql.hypercube.Plans
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     Plans.avoidCteIdClashes()
+    extensions.injectPlanNormalizationRule(_ => KeepFloatingPointOrder)
     extensions.injectPlanNormalizationRule(_ => KeepCorrelationUnderLimit)
     extensions.injectPlanNormalizationRule(session => new MarkUnrepeatable(session.asInstanceOf[SparkSession]))
     extensions.injectOptimizerRule(_ => SettleMarks)
+    extensions.injectOptimizerRule(_ => KeepFloatingPointOrder)
     extensions.injectPreCBORule(_ => ReopenBlocks)
     extensions.injectPreCBORule(session => new ComputeOnce(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => RecogniseBlocks)

@@ -70,6 +70,7 @@ private object Linear {
       val unit = PartialFunction.condOpt(column.dataType) { case decimal: DecimalType => decimal.scale }
       Some(Linear(Map(column -> Term(math.pow(10, -unit.getOrElse(0).toDouble), 0)), 0, 0))
     case literal: Literal => constant(literal).map(number)
+    case Rounded(partial) => form(partial)
     case cast: Cast => of(cast.child).flatMap(converted(cast, _))
     case UnaryMinus(child, checked) if checked || cannotWrap(child.dataType) => of(child).map(_ * -1)
     case sum: BinaryArithmetic if sum.evalMode != EvalMode.LEGACY || cannotWrap(sum.dataType) => arithmetic(sum)
