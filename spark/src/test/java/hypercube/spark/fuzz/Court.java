@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.SparkThrowable;
 
@@ -51,7 +52,10 @@ record Court(Engines engines) {
             var verdict = check.judge(outcome);
             return verdict instanceof Agreed agreed ? withTraitsOf(outcome, agreed) : verdict;
         } catch (Exception error) {
-            return Failed.by(error);
+            // Spark's own join overflows on a pair of rows that the engine's bounds keep apart.
+            return sharedWithSpark(check, error).filter("arithmetic"::equals).isPresent()
+                    ? new Verdict.Shared("arithmetic, in the oracle alone")
+                    : Failed.by(error);
         }
     }
 
@@ -84,7 +88,17 @@ record Court(Engines engines) {
         return ExceptionUtils.getThrowableList(error).stream()
                 .map(cause -> cause instanceof SparkThrowable named ? named.getCondition() : null)
                 .filter(Objects::nonNull)
-                .reduce((outer, inner) -> inner);
+                .reduce((outer, inner) -> inner)
+                .or(() -> thrownBySparksInliner(error));
+    }
+
+    /** Spark misplaces some nested WITHs, and then fails with an error that has no name. */
+    private static Optional<String> thrownBySparksInliner(Throwable error) {
+        return Stream.of(error.getStackTrace())
+                .map(StackTraceElement::getClassName)
+                .filter(name -> !name.startsWith("scala."))
+                .findFirst()
+                .filter(name -> name.endsWith(".optimizer.InlineCTE"));
     }
 
     private static Agreed withTraitsOf(Outcome outcome, Agreed agreed) {
