@@ -65,3 +65,9 @@ SELECT src, (WITH p AS (SELECT * FROM t ORDER BY amount LIMIT 3), q AS (SELECT *
 --> 2 | 203
 --> 3 | 301
 --? left to Spark: 1
+
+-- A WITH that is computed once may lie among the outer rows of a correlated subquery.
+SELECT src, (SELECT min(u.dst) FROM t u WHERE u.amount < o.amount)
+FROM (WITH top AS (SELECT * FROM t ORDER BY amount LIMIT 2) SELECT * FROM top WHERE src > (SELECT min(src) FROM top)) o;
+--> 2 | 2
+--? left to Spark: 1

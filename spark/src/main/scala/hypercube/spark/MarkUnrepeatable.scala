@@ -24,7 +24,9 @@ import org.apache.spark.sql.types.{BooleanType, DataType, ObjectType}
  */
 private final class MarkUnrepeatable(session: SparkSession) extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    if (RecogniseBlocks.appliesTo(plan)) fenceTopRows(fenceOuterRows(keepFromInlining(nameTwins(plan)))) else plan
+    if (RecogniseBlocks.appliesTo(plan))
+      fenceTopRows(fenceOuterRows(keepFromInlining(hoistDefinitions(nameTwins(plan)))))
+    else plan
 
   /**
    * A view or a DataFrame that is used twice is already two copies. Over Spark's own joins they mostly agree, but a
@@ -80,6 +82,24 @@ private final class MarkUnrepeatable(session: SparkSession) extends Rule[Logical
     case _: ExpressionWithRandomSeed | _: MonotonicallyIncreasingID | _: SparkPartitionID => false
     case _ => !call.deterministic && call.children.forall(_.deterministic)
   }
+
+  /** A WITH that is kept must not be among the outer rows that Spark copies, or its definitions would be there twice. */
+  private def hoistDefinitions(plan: LogicalPlan): LogicalPlan =
+    if (!plan.containsAllPatterns(CTE, PLAN_EXPRESSION) || isRepeatable(plan)) plan
+    else
+      plan.transformUpWithSubqueries {
+        case reader if !reader.isInstanceOf[Command] && needsDomain(reader) =>
+          val hoisted = mutable.LinkedHashMap.empty[Long, CTERelationDef]
+          def bare(part: LogicalPlan): LogicalPlan = part match {
+            case _ if Plans.isCached(session, part) || part.isInstanceOf[UnionLoop] => part
+            case WithCTE(body, definitions) =>
+              definitions.foreach(cte => hoisted.getOrElseUpdate(cte.id, cte))
+              bare(body)
+            case _ => part.mapChildren(bare)
+          }
+          val body = bare(reader)
+          if (hoisted.isEmpty) reader else WithCTE(body, hoisted.values.toSeq)
+      }
 
   /**
    * Spark inlines a WITH at each place that reads it, unless it is not deterministic. In a correlated subquery it must

@@ -214,6 +214,24 @@ class ActionsTest {
     }
 
     @Test
+    void aDataFrameWithASharedWithMayBeUsedTwice() {
+        var top =
+                spark.sql("WITH top AS (SELECT id, -id AS minus FROM range(9) ORDER BY id LIMIT 3) SELECT * FROM top");
+        var pairs = top.as("p").join(top.as("q"), expr("p.id = -q.minus")).selectExpr("sum(p.id)");
+        assertEquals(List.of("3"), Answer.of(pairs).rows());
+    }
+
+    @Test
+    void aBlockThatFeedsAnotherRunsOnceForAnRdd() {
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            var rows = spark.sql(
+                    "SELECT * FROM (SELECT id FROM range(9) JOIN range(9) USING (id) UNION ALL SELECT 1) JOIN range(9) USING (id)");
+            assertEquals(10, rows.javaRDD().collect().size());
+            assertEquals(watch.report().estimate().rows(), watch.report().shuffledRows());
+        }
+    }
+
+    @Test
     void aCacheOfTwinsServesLaterQueries() {
         var numbered = spark.sql("SELECT id, rand() AS drawn FROM range(9) JOIN range(9) USING (id)");
         var pairs = numbered.as("p").join(numbered.as("q"), "drawn").cache();

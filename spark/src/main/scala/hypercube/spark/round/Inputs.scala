@@ -11,7 +11,7 @@ import scala.util.Try
 import hypercube.core.query.Query
 import hypercube.core.survey.{KeyFilter, Passes, Probe, Sketch}
 import hypercube.core.tile.Rows
-import hypercube.spark.recognise.{Block, Repeatability, Source}
+import hypercube.spark.recognise.{Block, Joins, Repeatability, Source}
 import hypercube.spark.scope.{Leased, QueryScope, ScratchLease}
 import hypercube.spark.site._
 import org.apache.spark.{SparkContext, TaskContext}
@@ -171,7 +171,9 @@ private final class Inputs(
       else if (!Repeatability.isRepeatable(source.plan)) {
         new Opened(ReplicatedRdd.of(scan, scope.onDiscard)(_.size), Keeping.BySpark, None)
       } else {
-        lease.onRelease(scan.unpersist())
+        // Computing another block's output again would shuffle that block's rows again.
+        if (Joins.rounds(source.plan) > 0) scope.onDiscard(() => scan.unpersist())
+        else lease.onRelease(scan.unpersist())
         new Opened(scan.persist(StorageLevel.MEMORY_AND_DISK), Keeping.BySpark, None)
       }
   }
