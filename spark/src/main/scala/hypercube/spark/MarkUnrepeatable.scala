@@ -5,9 +5,7 @@ import scala.util.Try
 
 import hypercube.spark.recognise.Equivalence
 import hypercube.spark.recognise.Repeatability.{isRepeatable, isRepeatableStep}
-import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.codegen.CodegenFallback
 import org.apache.spark.sql.catalyst.optimizer.PullupCorrelatedPredicates
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -15,7 +13,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, INNER_LIKE_JOIN, LA
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.Plans
 import org.apache.spark.sql.hypercube.Plans.readsOuterRows
-import org.apache.spark.sql.types.{BooleanType, DataType, ObjectType}
+import org.apache.spark.sql.types.ObjectType
 
 /**
  * Marks the unrepeatable parts of a query that Spark's optimiser is about to copy. It would go on to prune each copy
@@ -183,44 +181,4 @@ private final class MarkUnrepeatable(session: SparkSession) extends Rule[Logical
     node.mapChildren(change).transformExpressions { case subquery: SubqueryExpression =>
       subquery.withNewPlan(change(subquery.plan))
     }
-}
-
-/**
- * Runs after the optimiser's first pass, in which Spark has chosen what to inline and has pruned unread columns. From
- * then on a WITH may take its readers' filters, and what is fenced may have been copied.
- */
-private object SettleMarks extends Rule[LogicalPlan] {
-  override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp {
-    case filter: Filter => filter.transformExpressions { case NondeterministicTrue() => Literal.TrueLiteral }
-    case fence @ OptimizationFence(part, true) => OptimizationFence(part, isPrunable = false)(fence.identity)
-  }
-}
-
-/** Always true. It tells Spark that the rows it filters are not deterministic. */
-private final case class NondeterministicTrue() extends LeafExpression with Nondeterministic with CodegenFallback {
-  override def dataType: DataType = BooleanType
-
-  override def nullable: Boolean = false
-
-  override protected def initializeInternal(partition: Int): Unit = ()
-
-  override protected def evalInternal(row: InternalRow): Any = true
-}
-
-/**
- * Lets no filter or projection through, so that all copies of its child keep the same rows and columns.
- *
- * @param isPrunable whether unread columns may still be dropped, as they may until there is a copy
- * @param identity is the same for all those copies
- */
-private final case class OptimizationFence(child: LogicalPlan, isPrunable: Boolean)(val identity: AnyRef)
-    extends UnaryNode {
-  override def output: Seq[Attribute] = child.output
-
-  override def references: AttributeSet = if (isPrunable) AttributeSet.empty else child.outputSet
-
-  override protected def otherCopyArgs: Seq[AnyRef] = Seq(identity)
-
-  override protected def withNewChildInternal(other: LogicalPlan): LogicalPlan =
-    OptimizationFence(other, isPrunable)(identity)
 }
