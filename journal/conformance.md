@@ -32,8 +32,8 @@ right answer, so the rows are compared in order and nothing needs excusing.
   `spark.testing` is set, which validation of plan changes does not imply, and then every query with an inner join failed. Blocks are now
   reopened only if the plan still has one to recognise. The module sets `spark.testing`.
 - **A key from a Python UDF made a Cartesian product.** A cell cannot call Python, so `udf(a.x) = udf(b.y)` was tested after the round, on
-  every pair of rows. The Python runs of `udf/postgreSQL/udf-join.sql` were still at it when we stopped them after several minutes. Such a join is
-  now left to Spark, with that reason. Other keys that a cell cannot evaluate, such as one with a scalar subquery, were not looked into.
+  every pair of rows. The Python runs of `udf/postgreSQL/udf-join.sql` were still at it when we stopped them after several minutes. We first left
+  such a join to Spark (`14dba12`). But a key with a scalar subquery had the same fault, so now the input computes any key that a cell cannot.
 - **Two statements get an answer where Spark refuses.** They have an `EXISTS` that reads both sides of a join, in its condition. The answers are
   right, and they are the only exceptions.
 - At scale factor 0.1, q90 divides by zero with the extension and without. The test then requires the same error.

@@ -12,9 +12,11 @@ kept block by block:
 2. Until the last block, the estimate says that more will follow.
 3. The total is told as it grows, and binds the query.
 
-For blocks side by side, as in a `UNION`, the total could come before any row moves. **That is not built.** Spark starts each block from a
-thread and a stage of its own, and adaptive execution may drop one, so a block that waited for its siblings would hold its place in a night's
-queue while it did, perhaps for ever. It wants a scheduler that knows the whole query. `explain` does give that total first.
+For blocks side by side, as in a `UNION`, the total comes before any row moves. Spark starts each block from a thread and a stage of its own,
+and may drop one, so a block that waited for its siblings might wait for ever. Rehearsing the others first would survey and pack each twice.
+Instead the first block to start prepares them all (`PreparedBlocks`), and each asks for memory only when Spark wants its rows. The price
+is that their surveys run one after another, and that a block which Spark drops has been packed for nothing; we have not timed either. Before
+that change, a query of three blocks had moved 1,195 rows when its last estimate came (`ExplainTest`). A shared round of a night still does not wait.
 
 ## What the strict check found
 

@@ -4,8 +4,8 @@
 
 An audit from outside got wrong answers, with exit code 0, from four short queries, and failures from four more. None was in the
 routing or the kernel. Each came from something that we had assumed of Spark's plans, and that 200,000 fuzzed queries had never
-contradicted, because they ran in one process and had one shape. This file goes through the assumptions. Every test named here was
-seen to fail at `d5c2091`.
+contradicted, because they ran in one process and had one shape. This file goes through the assumptions. The audit's own findings each
+have a test that was seen to fail at `d5c2091`. Their siblings were first reproduced by hand or by the fuzzer, and have tests too.
 
 ## "Operators find their columns by name"
 
@@ -42,8 +42,9 @@ The audit had only the first. These ways out were thought through, and only the 
 
 `ComputeOnce` replaces the copies by readers of one stored result. Copies of a subquery can be recognised afterwards, since they are
 still equal. The other two cannot, so `MarkUnrepeatable` marks them before the optimiser runs. Parts that `Repeatability` knows to
-be safe, such as counts, exact sums and ranks, are copied as before. A view or a DataFrame that is named twice is still computed
-twice, as SQL has it.
+be safe, such as counts, exact sums and ranks, are copied as before. A view or a DataFrame that is used twice is still computed
+twice, unless its choice lies above a join: there our order is less steady than Spark's, and `monotonically_increasing_id()` numbered each
+copy differently.
 
 ## "An input that cannot be repeated may as well fail the query when it is lost"
 
@@ -84,3 +85,32 @@ again. So a triangle below the offending join stays in the cube. If the error is
 A condition between tables has the same trouble inside a cell, where rows have moved and there is no stepping back. `DeferredErrors`
 lets a partial tuple pass a condition that raises, and raises only if the tuple is finished. That replaced a special case in the
 planner, which had tested all conditions early whenever one could fail.
+
+## What a second reader and the wider fuzzer found
+
+We believed that the fixes above had dealt with the classes. Somebody who then read the code in order to break it reproduced 29 more
+faults in under an hour, and 38,000 fuzzed queries added five. Several were made by the fixes themselves.
+
+| Fault | Effect | Mended by |
+|---|---|---|
+| Spark moves a projection below a LIMIT, turns its subquery into a join, and drops the sort | **Wrong rows**, even in one process | A fence above such a LIMIT |
+| A join's task that is run again gives its rows in another order, and `rand()` then sends them to other reducers | **Rows lost and repeated** after a lost executor: 188,164 distinct of 200,000 | `SortBeforeDrawing` |
+| `rings()` gave each hop its own copy of a table with a LIMIT | **Wrong rings** | Its table is a WITH |
+| Spark renumbers nested WITH definitions, and confuses old numbers with new in a JVM's first queries | **The wrong definition was read** | The old numbers start at 2^32 |
+| Spark itself computes only one of `x + y + z` and `x + z + y` | **Wrong last digit**, and so wrong matches | `KeepFloatingPointOrder` |
+| Spark's 0.0 equals its -0.0, but hashes differently | A wrong sign, or an internal error | `Equivalence` |
+| Our predicates computed a repeated part, as in BETWEEN, before its guard | Division by zero | They no longer do |
+| Sixteen stacked `withColumn`s doubled an expression each | Planning never ended | Inlining stops at 1,000 nodes |
+| `observe()` on an input reported nothing, and `input_file_name()` was empty | Silent | Such a join is left to Spark |
+| Ours: the mark that keeps a WITH from being inlined also kept filters out of it | Errors on rows that nobody wanted | `SettleMarks` removes it |
+| Ours: a fence that let unread columns go was copied before they had gone | **Garbage columns** | A fence that is copied early keeps all columns, and copies are asserted to be alike |
+| Ours: a kept WITH was copied along with a subquery's outer rows | Internal error | It is hoisted above them |
+
+For the shuffle by `rand()`, Spark 4.1's order-independent checksums also gave right answers, in one run of each of two queries. We did not
+take them, because we expect a partial sum of doubles to differ between attempts too, and a mismatch then costs the whole stage.
+
+One mistake never reached a commit, but is worth knowing. An exchange's `numPartitions` runs its input. Asked in a planning rule, it ran
+the join early, Spark then reset the metrics, and adaptive execution took the finished stage for empty: no rows, and no error.
+
+What is left is among [the limits](../docs/guarantees.md) of the second promise. A fence or a shared WITH costs filters that could
+otherwise have gone below it, and we have not timed that.
