@@ -89,7 +89,7 @@ planner, which had tested all conditions early whenever one could fail.
 ## What a second reader and the wider fuzzer found
 
 We believed that the fixes above had dealt with the classes. Somebody who then read the code in order to break it reproduced 29 more
-faults in under an hour, and 38,000 fuzzed queries added five. Several were made by the fixes themselves.
+faults in under an hour, and 38,000 fuzzed queries added four. Several were made by the fixes themselves.
 
 | Fault | Effect | Mended by |
 |---|---|---|

@@ -68,12 +68,12 @@ private final class MarkUnrepeatable(session: SparkSession) extends Rule[Logical
   }
 
   /** A step that reads a WITH is shared along with it. A JVM object cannot be stored. */
-  private def isShareableChoice(step: LogicalPlan): Boolean =
-    step.containsAnyPattern(INNER_LIKE_JOIN, LATERAL_JOIN) &&
-      !(if (step.isInstanceOf[WithCTE]) isRepeatable(step) else isRepeatableStep(step)) && Plans.isSelfContained(
-        step) &&
-      !step.output.exists(_.dataType.isInstanceOf[ObjectType]) && !step.exists(
-        _.expressions.exists(_.exists(hasNoSeed)))
+  private def isShareableChoice(step: LogicalPlan): Boolean = {
+    def chooses = if (step.isInstanceOf[WithCTE]) !isRepeatable(step) else !isRepeatableStep(step)
+    def canBeStored = Plans.isSelfContained(step) && !step.output.exists(_.dataType.isInstanceOf[ObjectType])
+    def drawsForItself = step.exists(_.expressions.exists(_.exists(hasNoSeed)))
+    step.containsAnyPattern(INNER_LIKE_JOIN, LATERAL_JOIN) && chooses && canBeStored && !drawsForItself
+  }
 
   /** Two calls of such a function look alike, but each is meant to draw for itself. */
   private def hasNoSeed(call: Expression): Boolean = call match {
