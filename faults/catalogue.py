@@ -5,12 +5,11 @@ import dataclasses
 import itertools
 import os
 import threading
-from pathlib import Path
 
 from history import Fault
 from lab import processes
 from lab.network import CLIENTS
-from lab.system import Missed, observe
+from lab.system import Missed, files, observe
 
 DAEMONS = (
     "gateway",
@@ -232,10 +231,6 @@ def flip(descriptor, fraction):
     """Inverts one byte; doing it again mends the file."""
     place = int(fraction * os.fstat(descriptor).st_size)
     os.pwrite(descriptor, bytes(byte ^ 0xFF for byte in os.pread(descriptor, 1, place)), place)
-
-
-def files(folder, pattern):
-    return [Path(parent, name) for parent, _, names in os.walk(folder) for name in names if Path(name).match(pattern)]
 
 
 @fault()

@@ -89,6 +89,8 @@ def strike(options):
         with traffic.flowing():
             enemy.run(nemesis.schedule(options.seed, kinds, sorted(lab.machines)), options.faults, options.seconds)
         traffic.audit()
+        with traffic.recorder.request("inspection", "harness") as inspection:
+            inspection.reply = {"outcome": "complete"} | lab.leftovers()
     return verdict.announce([traffic.recorder.folder])
 
 

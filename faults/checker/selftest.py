@@ -422,6 +422,18 @@ class Story(unittest.TestCase):
         self.faults[0].recovered = math.inf
         self.assertBreaks("nothing_hangs")
 
+    def test_a_scratch_file_that_is_left(self):
+        self.add("look", "inspection", 100, {}, scratch_files=["m4/worker/shuffle_1_2_0.data"], crash_files=[])
+        self.assertBreaks("scratch_files_go_with_their_query")
+
+    def test_a_stall_without_cause(self):
+        self.add("look", "inspection", 100, {}, scratch_files=[], crash_files=["m1/logs/gateway-stall-1.txt"])
+        self.assertBreaks("no_fault_is_taken_for_a_crash")
+
+    def test_an_innocent_query_that_is_suspected(self):
+        self.prints("late", FAILOVER, "[QUERY_SUSPECTED] It was running when m1 crashed.", FIRST, JOINING)
+        self.assertBreaks("no_fault_is_taken_for_a_crash")
+
     @classmethod
     def tearDownClass(cls):
         untried = {check.__name__ for check in CHECKS} - cls.caught

@@ -4,12 +4,12 @@ import collections
 import dataclasses
 
 import workload
-from checker import answers, estimates, loads, service
+from checker import answers, estimates, leftovers, loads, service
 from checker.oracle import Oracle
 from checker.versions import Versions
 from history import History
 
-CHECKS = loads.CHECKS + answers.CHECKS + estimates.CHECKS + service.CHECKS
+CHECKS = loads.CHECKS + answers.CHECKS + estimates.CHECKS + service.CHECKS + leftovers.CHECKS
 
 
 @dataclasses.dataclass(frozen=True)

@@ -1,5 +1,6 @@
 """A whole cluster on this computer, made of whatever kinds of network, disk and clock can be had here."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -12,8 +13,10 @@ from lab import processes
 from lab.disk import Ext4, Folder
 from lab.machine import Machine
 from lab.network import Bridge, Loopback
-from lab.system import run
+from lab.system import Missed, observe, run
 
+# A stock client that has gone away has 20 s to come back, and then its query has 5 s to end.
+TIDY_SECONDS = 25
 TOOLS = {"network": ("ip", "tc", "nft", "nsenter"), "delay": ("vde_switch", "wirefilter"), "disk": ("mkfs.ext4",)}
 
 
@@ -100,6 +103,16 @@ class Cluster:
     def executors(self, name):
         """Executors come and go too fast for a status to know them."""
         return processes.running_class(self.machines[name].pids(), "ExecutorBackend")
+
+    def scratch_files(self):
+        return [path for machine in self.machines.values() for path in machine.scratch_files()]
+
+    def leftovers(self):
+        """To be called once the last query has ended."""
+        with contextlib.suppress(Missed):
+            observe(lambda: not self.scratch_files(), "scratch files are left", TIDY_SECONDS)
+        crash_files = [str(path) for machine in self.machines.values() for path in machine.crash_files()]
+        return {"scratch_files": list(map(str, self.scratch_files())), "crash_files": crash_files}
 
     def only_works(self, name):
         """Whether the machine has no part in running the cluster."""

@@ -8,7 +8,7 @@ import subprocess
 import time
 
 from lab import processes
-from lab.system import observe
+from lab.system import files, observe
 
 
 class Machine:
@@ -64,6 +64,19 @@ class Machine:
         with open(self._clock, "r+b") as file:
             file.write(struct.pack("q", skew_seconds))
         return round(float(subprocess.check_output(["date", "+%s.%N"], env=self._environment)) - time.time())
+
+    def scratch_files(self):
+        """Tiles, shuffles, spooled cells and stored inputs."""
+        return [
+            path
+            for folder in ("worker", "tmp")
+            for path in files(self.disk.path / folder, "*")
+            if path.name.startswith(("shuffle_", "temp_", "rdd_"))
+        ]
+
+    def crash_files(self):
+        """What a gateway's stall or crash leaves: a dump, and an entry for each query that it accuses."""
+        return [*self.disk.path.glob("logs/gateway-stall-*"), *self.disk.path.glob("gateway/quarantine/entries/*")]
 
     def save_logs(self):
         folder = self._logs / f"{self.name}-until-{time.strftime('%H%M%S', time.gmtime())}"

@@ -1,7 +1,9 @@
 """The operating system's tools, and the test of whether a fault struck."""
 
+import os
 import subprocess
 import time
+from pathlib import Path
 
 
 class Missed(Exception):
@@ -13,6 +15,10 @@ def run(*words, stdin=None):
     if done.returncode:
         raise OSError(f"{' '.join(map(str, words))}: {done.stderr.strip()}")
     return done.stdout
+
+
+def files(folder, pattern):
+    return [Path(parent, name) for parent, _, names in os.walk(folder) for name in names if Path(name).match(pattern)]
 
 
 def observe(trace, what, seconds=10):
