@@ -56,8 +56,7 @@ public record Launch(Site site, Role role) {
         environment.put("SPARK_LOCAL_IP", site.machine().address());
         environment.put("SPARK_LOCAL_HOSTNAME", site.machine().address());
         if (role == Role.WORKER) {
-            environment.put(
-                    "SPARK_LOCAL_DIRS", folders.of(role).resolve("shuffle").toString());
+            environment.put("SPARK_LOCAL_DIRS", folders.shuffle().toString());
         }
         return process;
     }

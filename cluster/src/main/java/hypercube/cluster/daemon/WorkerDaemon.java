@@ -35,6 +35,7 @@ public final class WorkerDaemon implements Daemon {
     private final LogReader log;
     private final CrashLoopDetector executorDeaths;
     private long examinedNanos = System.nanoTime();
+    private ScratchSweeper sweeper;
 
     public WorkerDaemon(Site site, Peers peers) {
         this.site = site;
@@ -49,7 +50,7 @@ public final class WorkerDaemon implements Daemon {
         var enrolment = peers.enrolment(site.machine()).orElseThrow(() -> new NotYet("no master leads"));
         NotYet.unless(!enrolment.worker(), "the master still counts its predecessor");
         var folder = site.folders().of(Role.WORKER);
-        FileUtils.deleteDirectory(folder.resolve("shuffle").toFile());
+        FileUtils.deleteDirectory(site.folders().shuffle().toFile());
         var launch = new Launch(site, Role.WORKER);
         return launch.of(
                 "org.apache.spark.deploy.worker.Worker",
@@ -71,7 +72,13 @@ public final class WorkerDaemon implements Daemon {
     }
 
     @Override
+    public void started(Process process) {
+        sweeper = new ScratchSweeper(site.folders().shuffle(), process.toHandle());
+    }
+
+    @Override
     public Health examine() throws IOException {
+        sweeper.sweep();
         countExecutorDeaths();
         var enrolment = peers.enrolment(site.machine());
         if (enrolment.isEmpty()) {

@@ -17,6 +17,11 @@ public record Folders(Path root, Path scratch) {
         return root.resolve("config");
     }
 
+    /** Where the worker's executors write their scratch files. */
+    public Path shuffle() {
+        return of(Role.WORKER).resolve("shuffle");
+    }
+
     /** Shared by the gateway and its supervisor. */
     public Path quarantine() {
         return of(Role.GATEWAY).resolve("quarantine");
