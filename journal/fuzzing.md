@@ -8,7 +8,7 @@ its author.
 
 ## The fuzzer
 
-`spark/src/test/java/hypercube/spark/fuzz` draws tables, a query, and settings, all from one seed. CI runs 480 seeds in local mode
+`spark/src/test/java/hypercube/spark/fuzz` draws tables, a query, and settings, all from one seed. CI runs 480 seeds and 480 more single blocks in local mode,
 and 160 on three executors of two cores. For others:
 
     fuzzing/queries build
@@ -167,7 +167,7 @@ ties is right, so this accepts no wrong answer; and if ours is one of the right 
 |---|---|
 | An error that Spark raises too, without the engine. All arithmetic errors count as one | The data may really be bad, and two plans may meet different bad rows first. The earlier excuse, that *some* order of joining would overflow, is gone |
 | Where DuckDB disagrees, it is asked again with its optimiser off, and that answer counts | Its optimiser gave 17 rows for 6 on a semi join under a top-N under another semi join. Spark and the unoptimised DuckDB both gave 6 |
-| A single block may be left to Spark if one of its conditions overflows on some rows | That is the engine's rule for errors in keys and filters |
+| A single block may be left to Spark if one of its conditions overflows on some rows, and the engine gives that as its reason | That is the engine's rule for errors in keys and filters |
 | A nested query, or any query on a cluster, may shuffle less than its estimate | A LIMIT may stop a join early, and an estimate may hold a reserve. More than 1.1 times still fails |
 | A nested query's rounds are not checked, and any of its inner joins may be left to Spark | Spark makes joins of its own from subqueries. Instead a run fails unless 90% of its blocks ran in the cube, each join that was left counting as a block. We see 97 to 98% |
 

@@ -19,6 +19,8 @@ record BlockCheck(Engines engines, Query query) implements Check {
 
     private static final String DECIDED_BY_SPARK = "decided by Spark";
 
+    private static final String RAISED_EARLY = "raised an error on a row that an earlier join may remove";
+
     /** Words by which a plan says that it folds, bands, prunes and splits. */
     private static final List<String> MEANS = List.of("folding", "bands of", "key filter", "split over");
 
@@ -55,7 +57,8 @@ record BlockCheck(Engines engines, Query query) implements Check {
             if (!agree(answer, expected)) return new Failed("wrong answer", answer.against(expected));
         }
         if (!outcome.fallbacks().stream().allMatch(query::mayLeaveToSpark)) {
-            return mayRaise()
+            var unexpected = outcome.fallbacks().stream().filter(fallback -> !query.mayLeaveToSpark(fallback));
+            return unexpected.allMatch(fallback -> fallback.endsWith(RAISED_EARLY)) && mayRaise()
                     ? new Verdict.Agreed(traits)
                     : new Failed("unexpected fallback", "" + outcome.fallbacks());
         }

@@ -10,7 +10,7 @@ final class Cases {
     static final int SEEDS_PER_DATABASE = 20;
 
     /** One database in so many has the awkward types and single blocks. The others have nested queries. */
-    private static final int BLOCK_PERIOD = 4;
+    static final int BLOCK_PERIOD = 4;
 
     private static final int MOST_INNER_ROWS = Database.LARGEST_TABLE;
 

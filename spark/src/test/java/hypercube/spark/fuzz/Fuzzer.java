@@ -38,8 +38,10 @@ public final class Fuzzer {
     private final AtomicLong nextDatabase;
     private final long first;
     private final long end;
+    private final int databaseStep;
 
-    private Fuzzer(SparkSession spark, long first, long count) {
+    private Fuzzer(SparkSession spark, long first, long count, int databaseStep) {
+        this.databaseStep = databaseStep;
         this.spark = spark;
         this.first = first;
         this.end = first + count;
@@ -70,12 +72,24 @@ public final class Fuzzer {
     /** @param threads how many cases run side by side */
     static FuzzTally run(SparkSession spark, long first, long count, int threads)
             throws InterruptedException, ExecutionException {
-        var fuzzer = new Fuzzer(spark, first, count);
+        return run(new Fuzzer(spark, first, count, 1), threads);
+    }
+
+    /** Runs only the seeds that draw a single block, which alone have the awkward types and a fixed number of rounds. */
+    static FuzzTally runSingleBlocks(SparkSession spark, long first, long count, int threads)
+            throws InterruptedException, ExecutionException {
+        if (first % (Cases.BLOCK_PERIOD * SEEDS_PER_DATABASE) != 0) {
+            throw new IllegalArgumentException("The seed " + first + " does not begin a database of single blocks.");
+        }
+        return run(new Fuzzer(spark, first, count * Cases.BLOCK_PERIOD, Cases.BLOCK_PERIOD), threads);
+    }
+
+    private static FuzzTally run(Fuzzer fuzzer, int threads) throws InterruptedException, ExecutionException {
         var pool = Executors.newFixedThreadPool(threads);
         try {
             List<Callable<Void>> workers = Collections.nCopies(threads, fuzzer::work);
             for (var worker : pool.invokeAll(workers)) worker.get();
-            System.out.printf("Seeds %d to %d: %s%n", first, first + count - 1, fuzzer.tally);
+            System.out.printf("Seeds %d to %d: %s%n", fuzzer.first, fuzzer.end - 1, fuzzer.tally);
             return fuzzer.tally;
         } finally {
             pool.shutdownNow();
@@ -85,7 +99,7 @@ public final class Fuzzer {
 
     private Void work() throws SQLException, IOException {
         try (var engines = new Engines(spark)) {
-            for (long number; (number = nextDatabase.getAndIncrement()) * SEEDS_PER_DATABASE < end; ) {
+            for (long number; (number = nextDatabase.getAndAdd(databaseStep)) * SEEDS_PER_DATABASE < end; ) {
                 var cases = new Cases(engines, number);
                 long start = number * SEEDS_PER_DATABASE;
                 for (long seed = Math.max(first, start); seed < Math.min(end, start + SEEDS_PER_DATABASE); seed++) {

@@ -21,6 +21,14 @@ class FuzzerTest {
     }
 
     @Test
+    void soDoMoreSingleBlocks() throws Exception {
+        assertEquals(
+                List.of(),
+                Fuzzer.runSingleBlocks(LocalSpark.session(), 640, 480, LocalSpark.CORES)
+                        .objections());
+    }
+
+    @Test
     void soTheyDoOnThreeExecutorsOfTwoCores() throws Exception {
         try (var cluster = Fuzzer.cluster(3, 2)) {
             assertEquals(
