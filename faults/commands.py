@@ -12,6 +12,7 @@ import traceback
 import unittest
 from pathlib import Path
 
+import cancellation
 import catalogue
 import ledger
 import nemesis
@@ -67,6 +68,7 @@ def parser():
     command(check).add_argument("records", type=Path, nargs="+")
     command(ledger_, clients, lab).add_argument("--optional", action="store_true", help="pass if it cannot run here")
     command(succession_, clients, lab)
+    command(cancellation_, clients, lab)
     options = command(stalls_, clients, lab)
     options.add_argument("--victim", help="a machine (default: the last, which only works)")
     options.add_argument("--losses", nargs="+", choices=catalogue.KINDS, metavar="KIND", default=stalls.LOSSES)
@@ -121,6 +123,12 @@ def succession_(options):
     """Depose the leading master, and see that every executor lives on."""
     with running_cluster(options) as (lab, _):
         return succession.keeps_executors(lab)
+
+
+def cancellation_(options):
+    """Cancel long joins in every way, and see that their cores and files are freed."""
+    with running_cluster(options) as (lab, traffic):
+        return cancellation.frees_everything(lab, traffic.recorder.folder)
 
 
 def stalls_(options):

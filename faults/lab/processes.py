@@ -45,6 +45,20 @@ def frozen(pids):
         send(reached, signal.SIGCONT)
 
 
+def thread_seconds(pids):
+    """The processor time of each thread of these JVMs, but for those that compile and collect garbage."""
+    found = {}
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                with contextlib.suppress(OSError):
+                    stat = Path(f"/proc/{pid}/task/{thread}/stat").read_text()
+                    name, _, fields = stat.partition("(")[2].rpartition(")")
+                    if not name.startswith(("C1 ", "C2 ", "Sweeper", "G1 ", "GC ", "VM ")):
+                        found[thread] = sum(map(int, fields.split()[11:13])) / os.sysconf("SC_CLK_TCK")
+    return found
+
+
 def _mentioning(pids, file, text):
     found = []
     for pid in pids:

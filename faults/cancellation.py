@@ -1,0 +1,107 @@
+"""Holds that a cancelled query frees every core and every scratch file within 5 s, even just after a loss."""
+
+import contextlib
+import signal
+import subprocess
+import time
+
+from clients.connect import Session, in_background
+from history import HANG_SECONDS
+from lab import processes
+from lab.system import Missed, observe
+
+LIMIT_SECONDS = 5
+# An executor that only sends heartbeats uses about a hundredth of a core.
+IDLE_CORES = 0.25
+# About a trillion paths, each of which must be looked at.
+ENDLESS = """
+    SELECT max(hash(t1.id, t2.id, t3.id, t4.id, t5.id, t6.id)) FROM transfers t1
+    JOIN transfers t2 ON t2.src = t1.dst JOIN transfers t3 ON t3.src = t2.dst JOIN transfers t4 ON t4.src = t3.dst
+    JOIN transfers t5 ON t5.src = t4.dst JOIN transfers t6 ON t6.src = t5.dst"""
+
+
+@contextlib.contextmanager
+def command_line(cluster, number, *words):
+    """Starts the work, and yields the function that cancels it."""
+    # A run that a shell has put in the background would otherwise pass on that it ignores Ctrl-C.
+    command = ["env", "--default-signal", cluster.launcher, *words, "--connect", f"sc://{cluster.gateways()[0]}"]
+    client = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    try:
+        yield lambda: client.send_signal(number)
+    finally:
+        client.kill()
+
+
+@contextlib.contextmanager
+def stock_client(cluster):
+    spark = Session(cluster.gateways()[0])
+    in_background(lambda: spark.sql(ENDLESS).collect())
+    yield spark.interruptAll
+
+
+def clients(cluster, folder):
+    night, out = folder / "night", folder / "results/night"
+    (night / "analyst").mkdir(parents=True)
+    for hop in range(1, 7):
+        (night / f"analyst/{hop}.sql").write_text(f"{ENDLESS} WHERE t{hop}.amount > {hop}")
+    cramped = ("--set", "spark.hypercube.cellMemory=262144")
+    return {
+        "Ctrl-C": lambda: command_line(cluster, signal.SIGINT, "query", ENDLESS),
+        "a killed client, with little memory": lambda: command_line(cluster, signal.SIGKILL, "query", ENDLESS, *cramped),
+        "a killed night": lambda: command_line(cluster, signal.SIGKILL, "night", night, "--out", out),
+        "interruptAll": lambda: stock_client(cluster),
+    }
+
+
+def busy_cores(cluster):
+    """Over the next second."""
+    executors = [pid for name in cluster.machines for pid in cluster.executors(name)]
+    before = processes.thread_seconds(executors)
+    time.sleep(1)
+    return sum(seconds - before.get(thread, 0) for thread, seconds in processes.thread_seconds(executors).items())
+
+
+def frees_everything(cluster, folder):
+    """A frozen machine can delete nothing, so its files have 5 s more from when it wakes."""
+    victim = list(cluster.machines.values())[-1]
+
+    @contextlib.contextmanager
+    def joining(lose=list):
+        time.sleep(LIMIT_SECONDS)
+        observe(lambda: busy_cores(cluster) > 1, "the join kept no core busy", HANG_SECONDS)
+        lose()
+        yield cluster.machines.values()
+
+    @contextlib.contextmanager
+    def frozen():
+        with joining() as machines, processes.frozen(victim.pids()):
+            yield [machine for machine in machines if machine is not victim]
+
+    def kill_executor():
+        if not processes.kill(cluster.executors(victim.name)):
+            raise Missed("the machine ran no executor")
+
+    moments = {
+        "at the first file": lambda: contextlib.nullcontext(cluster.machines.values()),
+        "while joining": joining,
+        "after an executor is killed": lambda: joining(kill_executor),
+        "while a machine is frozen": frozen,
+    }
+    kept = []
+    for client, start in clients(cluster, folder).items():
+        for moment, reach in moments.items():
+            cluster.wait_until_whole()
+            with start() as cancel:
+                observe(cluster.scratch_files, "no file was written", HANG_SECONDS)
+                with reach() as awake:
+                    in_background(cancel)
+                    time.sleep(LIMIT_SECONDS)
+                    files = {path for machine in awake for path in machine.scratch_files()}
+                    cores = busy_cores(cluster)
+            with contextlib.suppress(Missed):
+                observe(lambda: not cluster.scratch_files(), "files are left", LIMIT_SECONDS)
+            files |= set(cluster.scratch_files())
+            print(f"{client}, {moment}: {cores:.2f} cores and {len(files)} files are still in use")
+            kept.append(cores < IDLE_CORES and not files)
+    print(f"{kept.count(True)} passed, {kept.count(False)} failed")
+    return all(kept)
