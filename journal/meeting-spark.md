@@ -51,7 +51,8 @@ copy differently.
 It was kept by `localCheckpoint`, so one lost executor failed any query with `row_number()` in an input. It is now stored on two
 executors (`ReplicatedRdd`). That ships the input once more, which `other_rows` counts. Spark's replicated cache was the first
 idea, but it names a block by its partition. A task that runs twice would leave two different blocks under one name, and the survey
-might read one and the map the other. Each attempt therefore stores under its own name. Losing both copies still fails the query.
+might read one and the map the other. Each attempt therefore stores under its own name. Losing both copies still fails the query,
+and so does losing the only one, if there was no second executor to take it. [The last check](last-check.md) found that Spark can also leave the second copy out in silence.
 
 ## "The logical plan shows how a block's output will be read"
 

@@ -34,6 +34,8 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
 }
 
 object ReplicatedRdd {
+  private val MostFailedPeers = 3
+
   private final case class Stored(index: Int, block: RDDBlockId, location: String, rows: Long) extends Partition
 
   /**
@@ -47,20 +49,22 @@ object ReplicatedRdd {
     context.cleaner.foreach(_.registerRDDForCleanup(replicated))
     val id = replicated.id
     own(() => if (!context.isStopped) context.unpersistRDD(id, blocking = false))
-    val level = if (context.isLocal) StorageLevel.MEMORY_AND_DISK else StorageLevel.MEMORY_AND_DISK_2
-    replicated.stored = context.runJob(batches, store(id, level, rowsIn) _)
+    replicated.stored = context.runJob(batches, store(id, !context.isLocal, rowsIn) _)
     replicated
   }
 
-  private def store[T: ClassTag](rdd: Int, level: StorageLevel, rowsIn: T => Int)(
+  private def store[T: ClassTag](rdd: Int, twice: Boolean, rowsIn: T => Int)(
       task: TaskContext,
       batches: Iterator[T]) = {
     val blocks = SparkEnv.get.blockManager
     val block = RDDBlockId(rdd, task.taskAttemptId().toInt & Int.MaxValue)
     var rows = 0L
-    if (!blocks.putIterator(block, batches.tapEach(rows += rowsIn(_)), level)) {
+    if (!blocks.putIterator(block, batches.tapEach(rows += rowsIn(_)), StorageLevel.MEMORY_AND_DISK)) {
       throw new SparkException(s"$block could not be stored")
     }
+    // A storage level of two copies would choose among the peers of up to a minute ago. There may have been none then,
+    // or their ports may now belong to another gateway's executors. This call asks the driver for them afresh.
+    if (twice) blocks.replicateBlock(block, Set.empty, maxReplicas = 2, Some(MostFailedPeers))
     val here = blocks.blockManagerId
     Stored(task.partitionId(), block, ExecutorCacheTaskLocation(here.host, here.executorId).toString, rows)
   }

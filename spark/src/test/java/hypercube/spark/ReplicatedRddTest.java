@@ -1,0 +1,58 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.spark.SparkContext;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.hypercube.ReplicatedRdd;
+import org.apache.spark.sql.hypercube.Scheduler;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import scala.runtime.BoxedUnit;
+
+@Tag("slow")
+@Timeout(300)
+class ReplicatedRddTest {
+    private static final List<Integer> ROWS = IntStream.range(0, 64).boxed().toList();
+
+    /** An executor remembers its peers for a while, and executors come and go between gateways. */
+    @Test
+    void rowsGetASecondCopyOnAnExecutorThatHasJustCome() throws Exception {
+        try (var spark = LocalSpark.cluster(2, 2, 1024, Map.of("spark.storage.cachedPeersTtl", 600_000))) {
+            var context = spark.sparkContext();
+            var scheduler = new Scheduler(context);
+            // Spark counts what is killed and requested from zero, unless it has been told the number.
+            context.requestExecutors(2);
+            assertTrue(context.killExecutor("1"));
+            Eventually.holds("one executor is left", () -> scheduler.locations().size() == 1);
+            store(context);
+            context.requestExecutors(1);
+            Eventually.holds("a second has come", () -> scheduler.locations().size() == 2);
+
+            var stored = store(context);
+            assertTrue(context.killExecutor("0"));
+            Eventually.holds("the first is gone", () -> !scheduler.locations().contains("0"));
+            assertEquals(ROWS, stored.collect());
+        }
+    }
+
+    private static JavaRDD<Integer> store(SparkContext context) {
+        var rows = JavaSparkContext.fromSparkContext(context).parallelize(ROWS, 16);
+        return ReplicatedRdd.of(rows.rdd(), delete -> BoxedUnit.UNIT, new OneRow(), rows.classTag())
+                .toJavaRDD();
+    }
+
+    private record OneRow() implements scala.Function1<Integer, Object>, Serializable {
+        @Override
+        public Object apply(Integer batch) {
+            return 1;
+        }
+    }
+}
