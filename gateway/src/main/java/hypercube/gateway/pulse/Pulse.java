@@ -30,6 +30,7 @@ final class Pulse implements ExecutorPlugin {
 
     @Override
     public void init(PluginContext context, Map<String, String> extra) {
+        loadCodecsOrLeave();
         var blocks = BlockServer.here();
         gateway = context;
         here = new Address(context.executorID(), blocks.host(), blocks.port());
@@ -55,6 +56,17 @@ final class Pulse implements ExecutorPlugin {
             } catch (Exception e) {
                 LOG.warn("The disk is full, and it is not known whether others have room: {}", e.toString());
             }
+        }
+    }
+
+    private static void loadCodecsOrLeave() {
+        try {
+            NativeCodecs.load();
+        } catch (Error unloadable) {
+            if (FileUtils.getTempDirectory().getUsableSpace() < NativeCodecs.ROOM_BYTES) {
+                Runtime.getRuntime().halt(BlockServer.NO_ROOM);
+            }
+            throw unloadable;
         }
     }
 

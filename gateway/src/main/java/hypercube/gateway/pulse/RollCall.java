@@ -34,6 +34,7 @@ final class RollCall implements DriverPlugin {
 
     @Override
     public Map<String, String> init(SparkContext spark, PluginContext context) {
+        NativeCodecs.load();
         master = new Master(spark);
         Duration patience = Setting.PATIENCE.duration(context.conf());
         witness = Setting.WITNESS_PORT
