@@ -19,6 +19,7 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(_ => ReopenBlocks)
     extensions.injectPreCBORule(session => new ComputeOnce(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => RecogniseBlocks)
+    extensions.injectPreCBORule(_ => HashBeforeRandomSplit)
     extensions.injectPreCBORule(_ => HideRowCountOfOffset)
     extensions.injectPlannerStrategy(session => new PlanCubeJoins(session.asInstanceOf[SparkSession]))
     extensions.injectPlannerStrategy(_ => ExplainCube)

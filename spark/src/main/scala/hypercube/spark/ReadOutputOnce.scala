@@ -16,34 +16,19 @@ import org.apache.spark.sql.execution.joins.{BroadcastNestedLoopJoinExec, Cartes
  */
 private object ReadOutputOnce extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
-    case ranged @ ShuffleExchangeExec(_: RangePartitioning, _, _, _) =>
-      ranged.mapChildren(shuffled(REBALANCE_PARTITIONS_BY_COL))
-    case loop @ (_: CartesianProductExec | _: BroadcastNestedLoopJoinExec) =>
-      loop.mapChildren(shuffled(REBALANCE_PARTITIONS_BY_COL))
+    case ranged @ ShuffleExchangeExec(_: RangePartitioning, _, _, _) => ranged.mapChildren(shuffled)
+    case loop @ (_: CartesianProductExec | _: BroadcastNestedLoopJoinExec) => loop.mapChildren(shuffled)
     case first: CollectLimitExec if first.limit >= 0 && streamsFromCube(first.child) =>
       first.copy(child = ShuffleExchangeExec(SinglePartition, LocalLimitExec(first.limit, first.child)))
-    // `randomSplit` sorts each partition, and trusts it to hold the same rows for every split.
-    case sample: SampleExec if sample.child.outputOrdering.nonEmpty =>
-      sample.mapChildren(child => storedRowsHashed(shuffled(REPARTITION_BY_NUM)(child)))
   }
 
-  /** Each split computes a shared subplan anew, and a block in it fills the partitions differently each time. */
-  private def storedRowsHashed(plan: SparkPlan): SparkPlan = plan match {
-    case _: MaterializedExec => hashed(plan, REPARTITION_BY_NUM)
-    case _: Exchange => plan
-    case _ => plan.mapChildren(storedRowsHashed)
-  }
-
-  private def hashed(plan: SparkPlan, origin: ShuffleOrigin): SparkPlan = {
-    val keys = Literal(0) +: plan.output.filter(column => RowOrdering.isOrderable(column.dataType))
-    ShuffleExchangeExec(HashPartitioning(keys, conf.numShufflePartitions), plan, origin)
-  }
-
-  private def shuffled(origin: ShuffleOrigin)(plan: SparkPlan): SparkPlan = plan match {
+  private def shuffled(plan: SparkPlan): SparkPlan = plan match {
     case _ if !streamsFromCube(plan) => plan
     case _: TakeOrderedAndProjectExec => ShuffleExchangeExec(SinglePartition, plan)
-    case _ if isCubeOutput(plan) => hashed(plan, origin)
-    case _ => plan.mapChildren(shuffled(origin))
+    case _ if isCubeOutput(plan) =>
+      val keys = Literal(0) +: plan.output.filter(column => RowOrdering.isOrderable(column.dataType))
+      ShuffleExchangeExec(HashPartitioning(keys, conf.numShufflePartitions), plan, REBALANCE_PARTITIONS_BY_COL)
+    case _ => plan.mapChildren(shuffled)
   }
 
   private def isCubeOutput(plan: SparkPlan): Boolean = plan match {

@@ -1,0 +1,27 @@
+package hypercube.spark
+
+import hypercube.spark.recognise.{CubeJoin, Materialized}
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project, RepartitionByExpression, Sample, Sort}
+import org.apache.spark.sql.catalyst.rules.Rule
+
+/**
+ * `randomSplit` sorts each partition, and trusts it to hold the same rows for every split. A block fills its partitions
+ * differently each time, and so may change how adaptive execution merges any above it. So the rows are dealt out by hash.
+ */
+private object HashBeforeRandomSplit extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp { case sample: Sample =>
+    sample.mapChildren(hashedBelowSort)
+  }
+
+  private def hashedBelowSort(plan: LogicalPlan): LogicalPlan = plan match {
+    case _: Project => plan.mapChildren(hashedBelowSort)
+    case sort: Sort if !sort.global && varies(sort.child) =>
+      sort.mapChildren(RepartitionByExpression(sort.order.map(_.child), _, Some(conf.numShufflePartitions)))
+    case _ => plan
+  }
+
+  private def varies(rows: LogicalPlan): Boolean = rows match {
+    case RepartitionByExpression(keys, _, Some(_), _) if keys.nonEmpty => false
+    case _ => rows.collectWithSubqueries { case _: CubeJoin | _: Materialized => () }.nonEmpty
+  }
+}
