@@ -3,7 +3,7 @@ package hypercube.spark
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.codegen.CodegenFallback
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, UnaryNode}
+import org.apache.spark.sql.catalyst.plans.logical.{CTERelationDef, Filter, LogicalPlan, UnaryNode}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.types.{BooleanType, DataType}
 
@@ -15,6 +15,11 @@ import org.apache.spark.sql.types.{BooleanType, DataType}
 private object SettleMarks extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp {
     case filter: Filter => filter.transformExpressions { case NondeterministicTrue() => Literal.TrueLiteral }
+    // Spark would push a later filter into the definition as it first saw it, whose columns may since have changed.
+    case cte: CTERelationDef =>
+      cte.copy(originalPlanWithPredicates = cte.originalPlanWithPredicates.map { case (_, pushed) =>
+        cte.child -> pushed
+      })
     case fence @ OptimizationFence(part, true) => OptimizationFence(part, isPrunable = false)(fence.identity)
   }
 }
