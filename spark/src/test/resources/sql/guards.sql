@@ -65,3 +65,10 @@ WHERE try_to_number(ref, '99') IS NOT NULL AND CAST(ref AS INT) > 10;
 -- A part that a condition has twice, as BETWEEN makes it, is not computed before its guard.
 SELECT count(*) FROM a JOIN b ON b.id = a.id + 10 AND (b.id > 11 OR a.parts <> 0 AND b.amount / a.parts BETWEEN 0 AND 60);
 --> 2
+
+-- A join that is left to Spark gains no filter on its key that Spark would not have inferred.
+WITH found AS (SELECT b.id FROM a JOIN k ON k.kind = a.kind AND k.name = 'num' JOIN b ON b.id = CAST(a.ref AS BIGINT))
+SELECT x.id FROM found x JOIN found y ON x.id = y.id AND x.id <> y.id + (SELECT count(*) FROM k);
+--> 10
+--> 11
+--? left to Spark: 2

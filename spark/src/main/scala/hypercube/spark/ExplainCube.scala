@@ -56,7 +56,7 @@ private object ExplainCube extends SparkStrategy {
           leftOut += s"the join of $block, since an input shuffles or is not deterministic, and must be computed first"
         } else {
           try blocks += rehearse(session, block)
-          catch { case InputEvaluationException() => visitApart(cube.fallback) }
+          catch { case InputEvaluationException() => visit(cube.fallback(session).optimizedPlan) }
         }
       case Materialized(_, shared) => if (visited.add(shared)) visit(shared.optimised)
       case InMemoryRelation(_, cache, _) if !cache.isCachedColumnBuffersLoaded && hasJoin(cache.logicalPlan) =>

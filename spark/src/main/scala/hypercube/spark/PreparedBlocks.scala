@@ -14,7 +14,6 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, UnionLoop}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{QueryExecution, SQLExecution}
-import org.apache.spark.sql.hypercube.Plans
 
 /**
  * The blocks of one query that have their estimates and have not begun to join.
@@ -75,7 +74,7 @@ private object PreparedBlocks {
       } catch {
         case InputEvaluationException() =>
           audience.forget(progress)
-          () => Plans.resume(session, cube.fallback).executedPlan.execute()
+          () => cube.fallback(session).executedPlan.execute()
       }
     }
   }

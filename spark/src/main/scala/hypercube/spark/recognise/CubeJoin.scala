@@ -3,6 +3,10 @@ package hypercube.spark.recognise
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.QueryPlan
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.QueryExecution
+import org.apache.spark.sql.hypercube.Plans
+import org.apache.spark.sql.internal.SQLConf
 
 /**
  * A block of inner joins. It is a leaf, since its inputs are planned when it runs and knows what it wants of them.
@@ -12,8 +16,17 @@ import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Stati
 final case class CubeJoin(output: Seq[Attribute], block: Block, totals: Option[Totals])(val written: LogicalPlan)
     extends LeafNode {
 
-  /** What runs instead if a key or a filter raises an error on some row of an input. */
-  def fallback: LogicalPlan = Fallbacks.afterInputError(written)
+  /**
+   * What runs instead if a key or a filter raises an error on some row of an input. Spark has inferred its filters
+   * once, and a second time might push one on that very key down to the row.
+   */
+  def fallback(session: SparkSession): QueryExecution = {
+    val settings = session.sessionState.conf.clone()
+    settings.setConf(SQLConf.CONSTRAINT_PROPAGATION_ENABLED, false)
+    val execution = Plans.resume(session, Fallbacks.afterInputError(written))
+    SQLConf.withExistingConf(settings)(execution.assertOptimized())
+    execution
+  }
 
   override def innerChildren: Seq[QueryPlan[_]] = block.sources.map(_.plan)
 
