@@ -1,12 +1,102 @@
 # The last check
 
+The newest comes first. Each was made by someone who had written none of the code.
+
+## After the audit's fixes
+
+**It found four violations. Three are mended, and one is open: a query that was short of memory went 240 s without a reply.** In 137 faults and
+1,921 results, no load was lost or doubled, and no result was wrong, partial or of mixed versions. Nothing ran on real machines.
+
+### The runs
+
+All were on 5 local machines with executors of 4 cores, unless the table says otherwise, and the computer had two to four times more work than cores.
+A *strike* is `faults/run strike --transfers 5e5 --faults 99 --seconds S`, which here could not delay packets.
+
+| Product at | Run | Seed, S | Faults | Loads acknowledged | Queries complete, not | Results compared | Most rows / estimate | Violations |
+|---|---|---|--:|--:|--:|--:|--:|---|
+| `ca5dad7` | Strike | 9101, 540 | 21 | 72 | 187, 10 | 271 | 1.49 | None |
+| `ca5dad7` | Strike | 9102, 540 | 22 | 58 | 178, 17 | 298 | 1.50 | None |
+| `ca5dad7` | 13 cancellations, 4 machines of 3 cores | 9103 | | | | | | **1** |
+| `f875895`, and the first fix | Choices | 9104, 420 | 19 | 143 | 182, 13 | 182 | | **2** |
+| `3086689`, and the first fix | `faults/run cancellation`, 4 machines of 2 cores | 9105 | | | | | | None in 16 |
+| `3086689`, and the first fix | Strike | 9106, 270 | 14 | 38 | 146, 6 | 242 | 1.22 | **3 and 4** |
+| `b4f83e4`, and all three fixes | Choices | 9104, 420 | 18 | 125 | 187, 9 | 187 | | None |
+| `b4f83e4`, and all three fixes | Strike | 9106, 270 | 14 | 31 | 127, 5 | 223 | 1.39 | None |
+| `2ca377b` | Strike | 9107, 420 | 18 | 37 | 156, 4 | 264 | 1.37 | None |
+| `2ca377b` | Strike, `--cores 1` | 9108, 270 | 11 | 46 | 170, 0 | 254 | 1.40 | None |
+
+Seeds 9104 and 9106 were each repeated once, unchanged, after the fixes. The second had `--kinds kill_executor freeze_executor kill_daemon freeze_daemon freeze_machine kill_client full_disk
+clock_skew`. The first two strikes lacked the checks for leftovers. The cancellations of 9103 were a draft of the command, and were stopped after 13 of 16.
+
+*Choices* was a script over the harness's cluster, faults and checks of failures, and is not kept. Through the stock client, it sent appends without a key; pivots and SQL scripts
+over the table being appended to; and joins over a `LIMIT` through ties, a `row_number()` through ties and a grouping by `rand()`. Its queries have counts that
+hold for any right answer, so DuckDB was not asked. Each load was there once if it was acknowledged, and none of the 6 with an unknown outcome was there at all. So the
+faults never fell between a load's effect and its reply, and only `test_restart.py` covers that.
+
+### What it found
+
+1. **A dead executor's scratch files stayed** until its gateway or its worker ended, in three cancellations of three that followed a kill. Spark deletes them only then.
+   The supervisor now does (`90ac779`). No run had looked at the disks before; every strike now does.
+2. **One killed executor failed a query with `row_number()` in an input,** because two of its blocks had a single copy. Two more queries failed alike under overlapping faults.
+   Spark picks the second executor from a list that is up to a minute old, and ignores the outcome. Two executors had just gone to the other gateway, whose own then listened on the same
+   ports, and probably took the copies; the log that would show it was lost in a later power loss. `8b78669` asks for the peers afresh. `ReplicatedRddTest` failed before it, on a list that was stale in another way.
+3. **One full disk failed two queries at another machine's gateway.** A new executor could not unpack Snappy's native library, and then failed every task without naming the disk, so it did not leave.
+   The checks excused this, since another fault had just ended; reading the excused failures showed it. `2ca377b` loads the codecs when a process starts. It has no test: we saw only
+   that new executors have them loaded.
+4. **Open: a query got no reply in 240 s.** It was `banded`, with 16 workers and 256 KiB for a cell. It crawled rather than hung. It had been planned while its gateway had one executor, and so had four
+   seats; the four executors that came later stayed idle. Its four tasks used under one core together, because each small slice costs a call to the driver, which `RoundSite.claim` makes under the executor's
+   lock. The repeat passed only because the same query met more executors. It then took 117 s, and three other queries and a load took 91 to 107 s beside it. Nothing here mends that.
+
+Slow, but within the documents: in seed 9101, four queries of a few seconds stood at 90% for 85 s, while two executors declined 15,000 of their tasks. They waited for a slot on a safer executor, and
+the other three seem to have been full of a night's work.
+
+### The promises that are new
+
+| Promise | Held under faults by |
+|---|---|
+| All the old ones, with several cores to an executor | Every strike |
+| Cancelling frees every core and file within 5 s | `faults/run cancellation`: Ctrl-C, a killed client, a killed night and `interruptAll`, each also after a kill and during a freeze. It has no other load, and CI does not run it |
+| Scratch files go when their query ends | That, and `scratch_files_go_with_their_query`, which looks only at the end of a run |
+| Each block's estimate comes first, is the one reported, and binds | `checker/estimates.py` |
+| Blocks side by side are all estimated before any row moves | Read from the records by hand. `union` broke it once in 7 before `3086689` promised it, and never in 18 after |
+| A kill, a freeze or a partition accuses no query; a healthy gateway is never called stalled | `no_fault_is_taken_for_a_crash`, and `the_command_line_outlives_its_gateway` |
+| An input that cannot be computed again outlives one machine | `ranked`, which has no ties; and *choices* |
+| A request reads one version; a load without a key is not applied twice | *Choices* only |
+
+These have no check under load and faults, besides [those listed before the audit](#the-promises-and-what-holds-each): that a gateway which really stalls or crashes is restarted and its query confined
+(`GatewayCrashTest`, `CrashingQueries`); that `/ready` means progress, and that a crash loop is reported (`StallDetectorTest`, `CrashLoopTest`); that a join which would not fit the disks waits or is refused
+(`FullDiskTest`); and that the shell keeps its pin across gateways (`FailoverTest`).
+
+### Changes to tests since `d5c2091`
+
+By reading. None moved a fault test's seed, or the limits 1.5, 1.1 and 240 s.
+
+| Change | Verdict |
+|---|---|
+| `estimates.py` rewritten | **Stricter.** It demands all that the old one did, and now figures, blocks and nights. A second block's timing is held only by the clock, and only without a fault |
+| A gateway's full disk no longer excuses `./hypercube` | **Stricter** |
+| Executors of 4 or 2 cores instead of 1 | **As strict, but different.** No fault test in CI has one core any more; seed 9108 above did |
+| `lateral` expects 2 rounds, not 1, since a run that failed (`253f372`) | **Sound.** The query and its expectation were both new, one block does feed the other, and the check is an equality |
+| `assertBreaks` runs only the named check | **As strict.** It never asserted anything of the others |
+| A stock client's `OUTCOME_UNKNOWN` | **Unchanged.** For a query it is a failure like any other, with no excuse of its own |
+| `test_work_outside_the_cube_shows_progress` waits for 0.5 | **As strict** in what it asserts, which is still exactly 0.5. The old one could read 0.25 |
+| `FullDiskTest`, `FamiliesTest`, `SmallExecutorsTest`, `Outcome` | **Stricter** or as strict. The two old cases of a full disk must now be refused, and two new ones fill it under a running join. `Outcome` excuses the same two causes |
+| CI fuzzed 160 single blocks instead of 600. Only those have the awkward types and a fixed number of rounds | **Weaker.** Restored (`31a6986`) |
+| The fuzzer excused any fallback of a block that has an overflowing condition | **Weaker.** The fallback must now give that reason (`31a6986`). Such a case's rounds and estimate are still not checked |
+| The fuzzer excuses any error that Spark raises too, where it excused only arithmetic | **Weaker,** and left so, since such a query has no answer to compare. The excuse for an overflow that Spark does not share is gone |
+| The fuzzer's other allowances | They apply only to nested queries and to clusters, which were not fuzzed before |
+
+This check's own changes only add to the tests. Nobody else has read them, or its three fixes.
+
+## Before the audit
+
 After the last fixes, someone who had written none of the code listed the promises afresh from the brief and the documents, judged
 the changes that had been made to tests, and ran [the harness](../faults) again, on this computer and on real machines.
 
 **It found one violation, which is mended: a load was reported as failed by a client that could not know.** In 350 faults and 5,695 results, no load was lost,
 no result was wrong, partial or of mixed versions, and nothing hung. On the final commit, 96 faults, 63 of them on real machines, broke no check.
 
-## The runs
+### The runs
 
 Locally, `faults/run strike --transfers 5e5 --faults 99 --seconds S`, on 5 machines and 10 cores of a busy computer. The real machines were three
 clusters at once, each of 5 one-core VMs and a client's, with `faults/run record --transfers 4e5 --seconds 690 --cramped 0`. Each got the same 21 faults
@@ -33,7 +123,7 @@ version at the end. A fault without evidence is not counted.
 No cell in the harness had ever been too large for memory. Now one query or night in four gets 256 KiB to 4 MiB for a cell. 525 queries overflowed,
 327 of them while a fault held. 678 queries met the loss of one worker alone, and none of them failed.
 
-## What it found
+### What it found
 
 **A load was called failed by a client that could not know** (`14ba348`, seed 822). The gateway's machine was killed under `./hypercube load`. gRPC said
 `UNKNOWN: channel closed`, which was not among the signs of a lost gateway. So the command did not go on at the other, and ended with exit code 1:
@@ -47,7 +137,7 @@ and no status lacked its estimate. Each had been rare, and a seed does not fix t
 
 Slow or refused, but no violation: on one-core VMs, the clusters took 59 to 102 s to answer again after a power loss everywhere, and refused some requests meanwhile.
 
-## The promises, and what holds each
+### The promises, and what holds each
 
 [The harness's README](../faults/README.md) names the check for each of the brief's five promises, and for those of the documents that it holds.
 These were read from the records by hand, and kept: a complete night's totals are the sums of its runs, and it has its page; and none of its queries took
@@ -76,7 +166,7 @@ The checks also excuse more than their names suggest. A query that overlaps two 
 the next fault: for under a tenth of the local ledgers. Rows are known only from reports, so a query that fails outside a night is not held to 1.5. On the real
 machines faults came by the clock, often before the last was mended, which excuses more; no disk there was wiped, old or full, and no cell overflowed.
 
-## Changes to tests
+### Changes to tests
 
 All since `0d6271b`, by reading. None moved a seed, or the limits 1.5, 1.1 and 240 s.
 
