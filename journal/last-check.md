@@ -4,8 +4,8 @@ The newest comes first. Each was made by someone who had written none of the cod
 
 ## After the audit's fixes
 
-**It found four violations. Three are mended, and one is open: a query that was short of memory went 240 s without a reply.** In 137 faults and
-1,921 results, no load was lost or doubled, and no result was wrong, partial or of mixed versions. Nothing ran on real machines.
+**It found four violations. Three are mended, and one is open: a query that was short of memory went 240 s without a reply.** In 140 faults and
+1,980 results, no load was lost or doubled, and no result was wrong, partial or of mixed versions. Nothing ran on real machines.
 
 ### The runs
 
@@ -24,6 +24,7 @@ A *strike* is `faults/run strike --transfers 5e5 --faults 99 --seconds S`, which
 | `b4f83e4`, and all three fixes | Strike | 9106, 270 | 14 | 31 | 127, 5 | 223 | 1.39 | None |
 | `2ca377b` | Strike | 9107, 420 | 18 | 37 | 156, 4 | 264 | 1.37 | None |
 | `2ca377b` | Strike, `--cores 1` | 9108, 270 | 11 | 46 | 170, 0 | 254 | 1.40 | None |
+| `adfd7a7` | Strike | 9109, 100 | 3 | 8 | 35, 4 | 59 | 1.00 | None |
 
 Seeds 9104 and 9106 were each repeated once, unchanged, after the fixes. The second had `--kinds kill_executor freeze_executor kill_daemon freeze_daemon freeze_machine kill_client full_disk
 clock_skew`. The first two strikes lacked the checks for leftovers. The cancellations of 9103 were a draft of the command, and were stopped after 13 of 16.
