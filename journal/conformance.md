@@ -50,11 +50,6 @@ All runs were cold, on a machine of 32 cores whose load average was between 50 a
 | TPC-DS, three editions | 156 | 156 | 118 | 634 | 0 |
 | TPC-H | 22 | 22 | 22 | 20 | 0 |
 
-No run of all 333 files has finished yet; the machine was too busy for the time we had. The files were run in alphabetical order.
-
-| | Files reached | Failed |
-|---|---|---|
-| With the extension, up to `udf/postgreSQL/` | 287 | None, given the two exceptions |
-| Without it | 198 | None |
-
-Since those runs were stopped, they printed no count of blocks. Of the rest, only the UDF files on joins, subqueries and CTEs were run.
+Spark's harness runs 332 of the 333 files and leaves one out itself. At `375d6de` **all 332 passed with the extension**, given the two
+exceptions, so the run without it was not finished; it had passed its first 198. Of the 24,066 statements, 1,579 ran 2,337 blocks in the cube.
+Spark ran 177 inner joins, all of which depend on a correlated subquery or a recursion, and 3,920 joins of other kinds.
