@@ -25,10 +25,7 @@ final class Overflow {
     /** An outer row is looked at again for each inner batch. */
     private static final double REVISIT_NANOS = 30;
 
-    /** A task asks the driver for each slice. */
-    private static final double CLAIM_NANOS = 200_000;
-
-    /** Rows are reckoned at a few words. A wider row is read whole from disk each time, and copied as it is taken. */
+    /** Those figures are for a few words. A wider row is read whole from disk each time, and copied as it is taken. */
     private static final double NARROW_BYTES = 40;
 
     private static final double WIDE_BYTE_NANOS = 0.5;
@@ -105,7 +102,6 @@ final class Overflow {
             firstRows = depth == 0 ? taken : firstRows;
         }
         nanos += REVISIT_NANOS * firstRows * turns / slices;
-        int claims = (int) Math.min(Parts.COUNT, slices);
-        return new Way(refinement, claims, regions * (nanos + CLAIM_NANOS * claims));
+        return new Way(refinement, (int) Math.min(Parts.COUNT, slices), regions * nanos);
     }
 }
