@@ -98,9 +98,9 @@ class FullRestarts(OnACluster):
         file = self.cluster.folder / "home" / "cluster.conf"
         self.assertEqual("BAD_OPTION", self.cluster.run("format", "--config", file, check=False)["error"]["code"])
 
-        running = self.cluster.processes()
+        running = [(process, started_at(process["pid"])) for process in self.cluster.processes()]
         self.cluster.run("down")
-        self.assertEqual([], [process for process in running if alive(process["pid"])])
+        self.assertEqual([], [process for process, start in running if alive(process["pid"], start)])
 
         for machine in ("m1", "m2", "m3", "m4"):
             self.cluster.replace_disk(machine)
@@ -149,9 +149,17 @@ class CrashingQueries(OnACluster):
         self.assertTrue(alive(other["pid"]))
 
 
-def alive(pid):
+def started_at(pid):
     try:
-        return bool(Path(f"/proc/{pid}/cmdline").read_bytes())
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[19]
+    except OSError:
+        return None
+
+
+def alive(pid, start):
+    """A busy machine soon gives a dead process's number to another process or thread, which has started later."""
+    try:
+        return bool(Path(f"/proc/{pid}/cmdline").read_bytes()) and started_at(pid) == start
     except OSError:
         return False
 
