@@ -156,10 +156,10 @@ def started_at(pid):
         return None
 
 
-def alive(pid, start):
+def alive(pid, start=None):
     """A busy machine soon gives a dead process's number to another process or thread, which has started later."""
     try:
-        return bool(Path(f"/proc/{pid}/cmdline").read_bytes()) and started_at(pid) == start
+        return bool(Path(f"/proc/{pid}/cmdline").read_bytes()) and start in (None, started_at(pid))
     except OSError:
         return False
 
