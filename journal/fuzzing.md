@@ -205,3 +205,28 @@ start on a machine with three times more work than cores; nearly all of it is Sp
 
 Not drawn: USING and NATURAL joins, whose stars the two engines order differently; ROLLUP; recursion; sums of doubles; views; and
 awkward types under the nested constructs.
+
+### 100,000 queries of the wider grammar
+
+All runs were on eight-core VMs, cold, with `fuzzing/queries`. A cluster was three executors of two cores on one VM. Machine *n* of 26 began at
+the seeds 1,000,000 + 100,000 *n* and 50,000 above that, so **the later runs repeat the earlier ones' seeds**, and the fixes were made with those in view.
+
+| Engine at | Queries | On a cluster | Wrong answers | Other failures |
+|---|--:|--:|--:|---|
+| Before the floating sums were kept in order | 38,000 | 6,000 | 3 | 28 |
+| `b4f83e4` | about 101,000 | about 10,000 | 1, of `randomSplit` | 6 |
+| `adfd7a7`, stopped shortly before its end | over 90,000 | over 9,000 | 0 | 1, and the slow seed had not yet been reported |
+| `9fc08a9` | 102,200 | 10,200 | 0 | 1 |
+
+In the last run 102,069 queries agreed, 94,361 of them on an answer with rows. In 130 Spark raised an error without the engine too. 98.1% of
+the blocks ran in the cube. [What was mended](meeting-spark.md) is told elsewhere. Two things remain:
+
+- **Seed 3201747** raises `CAST_INVALID_INPUT` in a join that was left to Spark, where Spark's own plan answers. Under other settings Spark
+  raises it too, so it probably escapes only because another input is empty. Seeds 1601951 and 2201464 failed alike in one run and not in the next.
+- **Seed 3451693** gives its cells 290 bytes, is cut into 1.5 million slices, and takes more than the five minutes allowed. In `9fc08a9` the planner
+  priced the request for each slice, and the seed took 38 s. But then `LotsTest` found no small cell that was still cut into pieces, so that path
+  would have gone untested, and we took the change back. It is the only difference between that engine and today's.
+
+Two allowances were added after the first run. Spark fails on some nested WITHs with an error that has no name, which now counts as shared like any
+other. And where the engine answers but Spark, as the oracle, overflows on a pair of rows that our bounds keep apart, the answer goes unchecked; that
+happened twice.

@@ -5,7 +5,7 @@
 An audit from outside got wrong answers, with exit code 0, from four short queries, and failures from four more. None was in the
 routing or the kernel. Each came from something that we had assumed of Spark's plans, and that 200,000 fuzzed queries had never
 contradicted, because they ran in one process and had one shape. This file goes through the assumptions. The audit's own findings each
-have a test that was seen to fail at `d5c2091`. Their siblings were first reproduced by hand or by the fuzzer, and have tests too.
+have a test that was seen to fail at `d5c2091`. Their siblings were first reproduced by hand or by the fuzzer, and nearly all have tests too.
 
 ## "Operators find their columns by name"
 
@@ -90,7 +90,7 @@ planner, which had tested all conditions early whenever one could fail.
 ## What a second reader and the wider fuzzer found
 
 We believed that the fixes above had dealt with the classes. Somebody who then read the code in order to break it reproduced 29 more
-faults in under an hour, and 38,000 fuzzed queries added four. Several were made by the fixes themselves.
+faults in under an hour, and the fuzzer added seven. Several were made by the fixes themselves.
 
 | Fault | Effect | Mended by |
 |---|---|---|
@@ -103,8 +103,11 @@ faults in under an hour, and 38,000 fuzzed queries added four. Several were made
 | Our predicates computed a repeated part, as in BETWEEN, before its guard | Division by zero | They no longer do |
 | Sixteen stacked `withColumn`s doubled an expression each | Planning never ended | Inlining stops at 1,000 nodes |
 | `observe()` on an input reported nothing, and `input_file_name()` was empty | Silent | Such a join is left to Spark |
+| `randomSplit` saw other partitions in each split, where a block lay below a shuffle | **Rows lost and repeated** | `HashBeforeRandomSplit` |
 | Ours: the mark that keeps a WITH from being inlined also kept filters out of it | Errors on rows that nobody wanted | `SettleMarks` removes it |
 | Ours: a fence that let unread columns go was copied before they had gone | **Garbage columns** | A fence that is copied early keeps all columns, and copies are asserted to be alike |
+| Ours: Spark pushed a filter into a stale copy of a kept WITH | Internal error | `SettleMarks` renews the copy |
+| Ours: a join that was left to Spark was optimised again, and gained a filter on its failing key | An error that Spark does not raise | No filter is inferred then |
 | Ours: a kept WITH was copied along with a subquery's outer rows | Internal error | It is hoisted above them |
 
 For the shuffle by `rand()`, Spark 4.1's order-independent checksums also gave right answers, in one run of each of two queries. We did not
