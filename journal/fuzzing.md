@@ -228,5 +228,5 @@ the blocks ran in the cube. [What was mended](meeting-spark.md) is told elsewher
   would have gone untested, and we took the change back. It is the only difference between that engine and today's.
 
 Two allowances were added after the first run. Spark fails on some nested WITHs with an error that has no name, which now counts as shared like any
-other. And where the engine answers but Spark, as the oracle, overflows on a pair of rows that our bounds keep apart, the answer goes unchecked; that
-happened twice.
+other. The second let a case pass if the engine answered and Spark, as the oracle, overflowed. A second reader showed that this could hide a wrong answer, so it
+is gone again. It had excused two of the 130 cases, probably the seeds 1201041 and 1800012 of the first run, whose answers are therefore unchecked.

@@ -52,10 +52,7 @@ record Court(Engines engines) {
             var verdict = check.judge(outcome);
             return verdict instanceof Agreed agreed ? withTraitsOf(outcome, agreed) : verdict;
         } catch (Exception error) {
-            // Spark's own join overflows on a pair of rows that the engine's bounds keep apart.
-            return sharedWithSpark(check, error).filter("arithmetic"::equals).isPresent()
-                    ? new Verdict.Shared("arithmetic, in the oracle alone")
-                    : Failed.by(error);
+            return Failed.by(error);
         }
     }
 
