@@ -1,11 +1,12 @@
 package org.apache.spark.sql.hypercube
 
+import scala.concurrent.duration._
 import scala.reflect.ClassTag
 
 import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, SparkEnv, SparkException, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.ExecutorCacheTaskLocation
-import org.apache.spark.storage.{RDDBlockId, StorageLevel}
+import org.apache.spark.storage.{BlockManager, RDDBlockId, StorageLevel}
 
 /**
  * Rows that might differ if they were computed again. Two executors store each partition, so that either may be lost.
@@ -35,6 +36,8 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
 
 object ReplicatedRdd {
   private val MostFailedPeers = 3
+  private val LongestRetrying = 10.seconds
+  private val RetryMillis = 200L
 
   private final case class Stored(index: Int, block: RDDBlockId, location: String, rows: Long) extends Partition
 
@@ -62,10 +65,20 @@ object ReplicatedRdd {
     if (!blocks.putIterator(block, batches.tapEach(rows += rowsIn(_)), StorageLevel.MEMORY_AND_DISK)) {
       throw new SparkException(s"$block could not be stored")
     }
-    // A storage level of two copies would choose among the peers of up to a minute ago. There may have been none then,
-    // or their ports may now belong to another gateway's executors. This call asks the driver for them afresh.
-    if (twice) blocks.replicateBlock(block, Set.empty, maxReplicas = 2, Some(MostFailedPeers))
+    if (twice) copyToPeer(blocks, block)
     val here = blocks.blockManagerId
     Stored(task.partitionId(), block, ExecutorCacheTaskLocation(here.host, here.executorId).toString, rows)
+  }
+
+  /**
+   * A storage level of two copies would choose among the peers of up to a minute ago. There may have been none then, or
+   * their ports may now belong to another gateway's executors. This asks the driver for them afresh. An executor is
+   * listed a moment before it can store anything, so a copy that fails is tried again for a while.
+   */
+  private def copyToPeer(blocks: BlockManager, block: RDDBlockId): Unit = {
+    val giveUp = LongestRetrying.fromNow
+    def isCopied = blocks.replicateBlock(block, Set.empty, maxReplicas = 2, Some(MostFailedPeers))
+    def hasPeers = blocks.master.getPeers(blocks.blockManagerId).nonEmpty
+    while (!isCopied && hasPeers && giveUp.hasTimeLeft()) Thread.sleep(RetryMillis)
   }
 }
