@@ -118,3 +118,10 @@ the join early, Spark then reset the metrics, and adaptive execution took the fi
 
 What is left is among [the limits](../docs/guarantees.md) of the second promise. A fence or a shared WITH costs filters that could
 otherwise have gone below it, and we have not timed that.
+
+## The second copy
+
+A fault run lost a `row_number()` query to one killed executor, because Spark chose among stale peers ([the last check](last-check.md)). The test
+for that fix then failed once itself, on a fast start, and not in twelve more runs, so its cause is not proven. It counted executors without waiting
+for both to register, and could take the one that it had killed for the newcomer. It now waits for the right ones. A copy that fails is also tried
+again for ten seconds; after that, or with no peer at all, the query goes on with one copy.

@@ -28,10 +28,14 @@ class ReplicatedRddTest {
         try (var spark = LocalSpark.cluster(2, 2, 1024, Map.of("spark.storage.cachedPeersTtl", 600_000))) {
             var context = spark.sparkContext();
             var scheduler = new Scheduler(context);
+            Eventually.holds("both can store rows", () -> scheduler.locations().size() == 2);
             // Spark counts what is killed and requested from zero, unless it has been told the number.
             context.requestExecutors(2);
             assertTrue(context.killExecutor("1"));
-            Eventually.holds("one executor is left", () -> scheduler.locations().size() == 1);
+            Eventually.holds(
+                    "one executor is left",
+                    () -> scheduler.locations().size() == 1
+                            && scheduler.locations().contains("0"));
             store(context);
             context.requestExecutors(1);
             Eventually.holds("a second has come", () -> scheduler.locations().size() == 2);

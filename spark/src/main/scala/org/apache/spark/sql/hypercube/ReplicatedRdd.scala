@@ -72,8 +72,8 @@ object ReplicatedRdd {
 
   /**
    * A storage level of two copies would choose among the peers of up to a minute ago. There may have been none then, or
-   * their ports may now belong to another gateway's executors. This asks the driver for them afresh. An executor is
-   * listed a moment before it can store anything, so a copy that fails is tried again for a while.
+   * their ports may now belong to another gateway's executors. This asks the driver for them afresh. A peer may be
+   * just coming or going, so a copy that fails is tried again for a while.
    */
   private def copyToPeer(blocks: BlockManager, block: RDDBlockId): Unit = {
     val giveUp = LongestRetrying.fromNow
