@@ -2,10 +2,10 @@ package hypercube.cli;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import hypercube.cli.client.FailoverSession;
 import hypercube.cli.client.GatewayUrl;
-import hypercube.cli.client.Gateways;
-import hypercube.cli.client.Watcher;
-import hypercube.cli.terminal.Progress;
+import hypercube.cli.client.ProgressWatcher;
+import hypercube.cli.terminal.ProgressLine;
 import hypercube.cluster.local.LocalCluster;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -14,16 +14,16 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A command that works through a gateway: a remote one, one of the cluster in --home, or else an embedded one. */
-abstract class ClientCommand extends Command {
+abstract class ClientCommand extends Subcommand {
     private static final int FAREWELL_SECONDS = 2;
 
     /** No gateway is contacted or started until the command first asks for one. */
-    abstract void run(Console console, Gateways gateways, Watcher watcher) throws Exception;
+    abstract void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws Exception;
 
     @Override
     final void run(Console console) throws Exception {
         var gateways = gateways(console.progress());
-        var watcher = new Watcher(console.progress());
+        var watcher = new ProgressWatcher(console.progress());
         var ended = new CompletableFuture<Void>();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             if (watcher.cancel()) {
@@ -38,7 +38,7 @@ abstract class ClientCommand extends Command {
         }
     }
 
-    private Gateways gateways(Progress progress) {
+    private FailoverSession gateways(ProgressLine progress) {
         if (connect != null) {
             var token = Optional.ofNullable(System.getenv("HYPERCUBE_TOKEN"))
                     .map(String::strip)
@@ -46,14 +46,15 @@ abstract class ClientCommand extends Command {
             var urls = GatewayUrl.parseAll(connect).stream()
                     .map(url -> token.map(url::withToken).orElse(url))
                     .toList();
-            return Gateways.remote(urls, progress);
+            return FailoverSession.remote(urls, progress);
         }
         if (Files.exists(home) && !Files.isDirectory(home)) {
             throw new CodedException(ErrorCode.BAD_OPTION, "--home must be a folder, and " + home + " is a file.");
         }
         return LocalCluster.at(home)
-                .map(cluster -> Gateways.local(GatewayUrl.parseAll(String.join(",", cluster.gatewayUrls())), progress))
-                .orElseGet(() -> Gateways.embedded(home, progress));
+                .map(cluster ->
+                        FailoverSession.local(GatewayUrl.parseAll(String.join(",", cluster.gatewayUrls())), progress))
+                .orElseGet(() -> FailoverSession.embedded(home, progress));
     }
 
     private static void awaitBriefly(CompletableFuture<Void> end) {

@@ -1,12 +1,12 @@
 package hypercube.cli;
 
-import hypercube.cluster.Cluster;
-import hypercube.cluster.Keys;
-import hypercube.cluster.layout.ClusterFile;
-import hypercube.cluster.layout.Mistake;
+import hypercube.cluster.ClusterAdmin;
+import hypercube.cluster.SecurityKeyGenerator;
 import hypercube.cluster.local.LocalCluster;
-import hypercube.cluster.local.Shape;
-import hypercube.cluster.report.Status;
+import hypercube.cluster.local.LocalClusterOptions;
+import hypercube.cluster.report.ClusterStatus;
+import hypercube.cluster.spec.ClusterFile;
+import hypercube.cluster.spec.ClusterUsageException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -34,15 +34,16 @@ final class ClusterCommand {
 
     private static LocalCluster local(Path home) {
         return LocalCluster.at(home)
-                .orElseThrow(() -> Mistake.of("there is no cluster in %s; `hypercube cluster up` makes one", home));
+                .orElseThrow(() ->
+                        ClusterUsageException.of("there is no cluster in %s; `hypercube cluster up` makes one", home));
     }
 
-    private static void show(Status status, Console console) {
+    private static void show(ClusterStatus status, Console console) {
         console.result(status.fields(), status.text());
     }
 
     @CommandLine.Command(name = "up", description = "Start the cluster in --home, or whatever of it is down.")
-    static final class Up extends Command {
+    static final class Up extends Subcommand {
         @Option(names = "--machines", paramLabel = "N", description = "At least 3 (default: as before, or 4).")
         Optional<Integer> machines = Optional.empty();
 
@@ -62,12 +63,12 @@ final class ClusterCommand {
         void run(Console console) throws Exception {
             cores.ifPresent(value -> settings.put("worker.cores", value));
             memory.ifPresent(value -> settings.put("worker.memory", value));
-            show(LocalCluster.up(home, new Shape(machines, settings), console::note), console);
+            show(LocalCluster.up(home, new LocalClusterOptions(machines, settings), console::note), console);
         }
     }
 
     @CommandLine.Command(name = "status", description = "Show who is up and who leads.")
-    static final class Show extends Command {
+    static final class Show extends Subcommand {
         @Option(names = "--config", paramLabel = "FILE", description = "A real cluster's file, instead of --home.")
         Path config;
 
@@ -77,21 +78,22 @@ final class ClusterCommand {
         @Override
         void run(Console console) throws Exception {
             if (connect != null) {
-                throw Mistake.of("a real cluster's status comes from its nodes; give --config, not --connect");
+                throw ClusterUsageException.of(
+                        "a real cluster's status comes from its nodes; give --config, not --connect");
             }
             if (config == null && !wait && LocalCluster.at(home).isEmpty()) {
                 console.result(Map.of("ready", false, "processes", List.of()), "There is no cluster in " + home + ".");
             } else if (config == null && !wait) {
                 show(local(home).status(), console);
             } else {
-                var cluster = new Cluster(config == null ? local(home).layout() : ClusterFile.read(config));
+                var cluster = new ClusterAdmin(config == null ? local(home).layout() : ClusterFile.read(config));
                 show(wait ? cluster.await(console::note) : cluster.status(), console);
             }
         }
     }
 
     @CommandLine.Command(name = "down", description = "Stop every process of the cluster in --home. The data stays.")
-    static final class Down extends Command {
+    static final class Down extends Subcommand {
         @Override
         void run(Console console) throws Exception {
             var cluster = LocalCluster.at(home);
@@ -103,7 +105,7 @@ final class ClusterCommand {
     }
 
     @CommandLine.Command(name = "stop", description = "Kill one machine of the cluster in --home, as a crash would.")
-    static final class Stop extends Command {
+    static final class Stop extends Subcommand {
         @Parameters(paramLabel = "MACHINE")
         String machine;
 
@@ -116,7 +118,7 @@ final class ClusterCommand {
     }
 
     @CommandLine.Command(name = "start", description = "Start one machine of the cluster in --home, without waiting.")
-    static final class Start extends Command {
+    static final class Start extends Subcommand {
         @Parameters(paramLabel = "MACHINE")
         String machine;
 
@@ -129,27 +131,27 @@ final class ClusterCommand {
     }
 
     @CommandLine.Command(name = "keys", description = "Make a real cluster's secret, certificate and first token.")
-    static final class MakeKeys extends Command {
+    static final class MakeKeys extends Subcommand {
         @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster file.")
         Path config;
 
         @Override
         void run(Console console) throws Exception {
-            var folder = Keys.make(ClusterFile.read(config)).folder();
+            var folder = SecurityKeyGenerator.make(ClusterFile.read(config)).folder();
             console.result(Map.of("secrets", folder.toString()), "The keys are in " + folder + ".");
         }
     }
 
     @CommandLine.Command(name = "format", description = "Once only: make a real cluster's file system on empty disks.")
-    static final class Format extends Command {
+    static final class Format extends Subcommand {
         @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster file.")
         Path config;
 
         @Override
         void run(Console console) throws Exception {
-            var cluster = new Cluster(ClusterFile.read(config));
+            var cluster = new ClusterAdmin(ClusterFile.read(config));
             if (!cluster.format()) {
-                throw Mistake.of("this cluster has a file system already, and nothing was changed");
+                throw ClusterUsageException.of("this cluster has a file system already, and nothing was changed");
             }
             show(cluster.await(console::note), console);
         }

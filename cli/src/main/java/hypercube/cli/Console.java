@@ -1,7 +1,7 @@
 package hypercube.cli;
 
-import hypercube.cli.terminal.Progress;
-import hypercube.gateway.Failure;
+import hypercube.cli.terminal.ProgressLine;
+import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -14,7 +14,7 @@ final class Console {
     }
 
     private final Style style;
-    private final Progress progress = Progress.onStandardError();
+    private final ProgressLine progress = ProgressLine.onStandardError();
     private boolean resultGiven;
 
     Console(Style style) {
@@ -33,12 +33,12 @@ final class Console {
         progress.note(text);
     }
 
-    Progress progress() {
+    ProgressLine progress() {
         return progress;
     }
 
     /** Reports the failure, and returns its exit code. A result that was given already tells of the failure itself. */
-    int fail(Failure failure) {
+    int fail(CodedFailure failure) {
         note("hypercube: " + failure.message());
         if (style == Style.JSON && !resultGiven) {
             var fields = new LinkedHashMap<String, Object>();

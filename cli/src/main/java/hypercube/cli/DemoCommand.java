@@ -1,19 +1,19 @@
 package hypercube.cli;
 
-import hypercube.cli.client.Gateways;
-import hypercube.cli.client.Generation;
-import hypercube.cli.client.Load;
-import hypercube.cli.client.LocalFolder;
-import hypercube.cli.client.Preview;
-import hypercube.cli.client.Published;
-import hypercube.cli.client.Query;
-import hypercube.cli.client.Source;
-import hypercube.cli.client.Watcher;
-import hypercube.cli.night.Assignment;
-import hypercube.cli.night.Night;
-import hypercube.cli.night.Summary;
-import hypercube.cli.night.Terms;
-import hypercube.cli.terminal.Table;
+import hypercube.cli.client.FailoverSession;
+import hypercube.cli.client.GenerateRequest;
+import hypercube.cli.client.LoadRequest;
+import hypercube.cli.client.LoadSourceArgument;
+import hypercube.cli.client.LocalResultFolder;
+import hypercube.cli.client.PreviewReply;
+import hypercube.cli.client.ProgressWatcher;
+import hypercube.cli.client.PublishedVersion;
+import hypercube.cli.client.QueryRequest;
+import hypercube.cli.night.BatchOptions;
+import hypercube.cli.night.BatchQuery;
+import hypercube.cli.night.BatchRunner;
+import hypercube.cli.night.BatchSummary;
+import hypercube.cli.terminal.ResultTable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -44,9 +44,9 @@ final class DemoCommand extends ClientCommand {
     private String prefix;
 
     @Override
-    void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
+    void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
         Consumer<String> tell = json ? console::note : System.out::println;
-        var versions = Published.all(gateways);
+        var versions = PublishedVersion.all(gateways);
         prefix = versions.stream().allMatch(DemoCommand::isDemo) ? "" : "demo_";
         var folder = Files.createTempDirectory("hypercube-demo-");
 
@@ -69,8 +69,8 @@ final class DemoCommand extends ClientCommand {
         gateways.prepare(gateway -> gateway.execute("RESET spark.hypercube.workers", Map.of()));
 
         tell.accept("3. Run it here.\n");
-        var rings = gateways.withFailover(gateway -> Preview.of(gateway, Query.of(ring), RINGS_SHOWN));
-        tell.accept((rings.table().in(Table.Format.TABLE) + rings.summary()).indent(3));
+        var rings = gateways.withFailover(gateway -> PreviewReply.of(gateway, QueryRequest.of(ring), RINGS_SHOWN));
+        tell.accept((rings.table().in(ResultTable.OutputFormat.TABLE) + rings.summary()).indent(3));
 
         tell.accept("4. Run a small night, for %d analysts.".formatted(NIGHT.size()));
         var night = night(folder, version, gateways, console);
@@ -84,19 +84,21 @@ final class DemoCommand extends ClientCommand {
                                 .indent(3) + "\nNext, try `./hypercube shell`, or follow docs/tutorial.md.");
     }
 
-    private long load(Path data, Gateways gateways, Watcher watcher) throws IOException {
+    private long load(Path data, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
         try {
-            new Generation(TRANSFERS, 1, data.toString()).run(gateways, watcher);
+            new GenerateRequest(TRANSFERS, 1, data.toString()).run(gateways, watcher);
             var sources = TABLES.stream()
-                    .map(table -> new Source(prefix + table, data.resolve(table).toString()))
+                    .map(table -> new LoadSourceArgument(
+                            prefix + table, data.resolve(table).toString()))
                     .toList();
-            return new Load(sources, false, KEY_PREFIX + UUID.randomUUID()).run(gateways, watcher);
+            return new LoadRequest(sources, false, KEY_PREFIX + UUID.randomUUID()).run(gateways, watcher);
         } finally {
             FileUtils.deleteQuietly(data.toFile());
         }
     }
 
-    private Summary night(Path folder, long version, Gateways gateways, Console console) throws IOException {
+    private BatchSummary night(Path folder, long version, FailoverSession gateways, Console console)
+            throws IOException {
         var batch = folder.resolve("batch");
         for (var analyst : NIGHT.entrySet()) {
             var desk = Files.createDirectories(batch.resolve(analyst.getKey()));
@@ -104,8 +106,10 @@ final class DemoCommand extends ClientCommand {
                 Files.writeString(desk.resolve(query + ".sql"), sql(query + ".sql"));
             }
         }
-        var out = new LocalFolder(folder.resolve("results"));
-        return new Night(Assignment.allIn(batch), out, Terms.usualFor(version), gateways, console.progress()).run();
+        var out = new LocalResultFolder(folder.resolve("results"));
+        return new BatchRunner(
+                        BatchQuery.allIn(batch), out, BatchOptions.usualFor(version), gateways, console.progress())
+                .run();
     }
 
     private String sql(String resource) throws IOException {
@@ -113,7 +117,7 @@ final class DemoCommand extends ClientCommand {
                 .replaceAll("(FROM|JOIN) (" + String.join("|", TABLES) + ")", "$1 " + prefix + "$2");
     }
 
-    private static boolean isDemo(Published version) {
+    private static boolean isDemo(PublishedVersion version) {
         return Optional.ofNullable(version.key()).orElse("").matches(KEY_PREFIX + "[\\da-f-]{36}");
     }
 }

@@ -1,9 +1,9 @@
 package hypercube.cli;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import hypercube.cli.client.Gateways;
-import hypercube.cli.client.Query;
-import hypercube.cli.client.Watcher;
+import hypercube.cli.client.FailoverSession;
+import hypercube.cli.client.ProgressWatcher;
+import hypercube.cli.client.QueryRequest;
 import hypercube.gateway.Json;
 import java.io.IOException;
 import org.apache.spark.sql.Row;
@@ -23,11 +23,11 @@ final class ExplainCommand extends ClientCommand {
     boolean analyze;
 
     @Override
-    void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
+    void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
         String sql = query.sql();
         options.applyTo(gateways);
         Row answer = gateways.withFailover(gateway -> {
-            var run = Query.of(sql);
+            var run = QueryRequest.of(sql);
             var procedure = analyze ? "explain_analyze" : "explain";
             return watcher.follow(gateway, run.id(), () -> gateway.call(procedure, run.arguments()))
                     .get(0);

@@ -1,9 +1,9 @@
 package hypercube.cli;
 
-import hypercube.cli.client.Gateways;
-import hypercube.cli.client.Generation;
-import hypercube.cli.client.Published;
-import hypercube.cli.client.Watcher;
+import hypercube.cli.client.FailoverSession;
+import hypercube.cli.client.GenerateRequest;
+import hypercube.cli.client.ProgressWatcher;
+import hypercube.cli.client.PublishedVersion;
 import java.io.IOException;
 import java.util.Map;
 import picocli.CommandLine;
@@ -15,7 +15,7 @@ final class GenerateCommand extends ClientCommand {
             names = "--transfers",
             required = true,
             paramLabel = "N",
-            converter = Positive.class,
+            converter = PositiveNumberConverter.class,
             description = "Rows of transfers, such as 6e6. The other tables are sized to match.")
     long transfers;
 
@@ -31,10 +31,10 @@ final class GenerateCommand extends ClientCommand {
     String out;
 
     @Override
-    void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
-        var tables = new Generation(transfers, seed, out).run(gateways, watcher);
+    void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
+        var tables = new GenerateRequest(transfers, seed, out).run(gateways, watcher);
         console.result(
                 Map.of("status", "complete", "out", out, "tables", tables),
-                "Wrote %s to %s.".formatted(Published.counts(tables), out));
+                "Wrote %s to %s.".formatted(PublishedVersion.counts(tables), out));
     }
 }

@@ -1,9 +1,9 @@
 package hypercube.cli;
 
-import hypercube.cli.client.Gateways;
-import hypercube.cli.client.Load;
-import hypercube.cli.client.Source;
-import hypercube.cli.client.Watcher;
+import hypercube.cli.client.FailoverSession;
+import hypercube.cli.client.LoadRequest;
+import hypercube.cli.client.LoadSourceArgument;
+import hypercube.cli.client.ProgressWatcher;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -30,8 +30,10 @@ final class LoadCommand extends ClientCommand {
     String key = UUID.randomUUID().toString();
 
     @Override
-    void run(Console console, Gateways gateways, Watcher watcher) {
-        long version = new Load(sources.stream().map(Source::parse).toList(), append, key).run(gateways, watcher);
+    void run(Console console, FailoverSession gateways, ProgressWatcher watcher) {
+        long version = new LoadRequest(
+                        sources.stream().map(LoadSourceArgument::parse).toList(), append, key)
+                .run(gateways, watcher);
         console.result(
                 Map.of("status", "complete", "version", version, "key", key), "Saved as version " + version + ".");
     }

@@ -1,7 +1,7 @@
 package hypercube.cli;
 
-import hypercube.gateway.Failure;
-import hypercube.store.disk.Locations;
+import hypercube.gateway.CodedFailure;
+import hypercube.store.disk.LocationParser;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.nio.file.Path;
@@ -63,7 +63,7 @@ public final class Main {
 
     private static Path localPath(String argument) {
         try {
-            return Locations.local(argument);
+            return LocationParser.local(argument);
         } catch (CodedException refusal) {
             throw new TypeConversionException(StringUtils.removeEnd(refusal.reason(), "."));
         }
@@ -79,7 +79,7 @@ public final class Main {
                         && !unmatched.getSuggestions().isEmpty()
                 ? "Did you mean " + unmatched.getSuggestions().get(0) + "?"
                 : "See `" + command.getCommandSpec().qualifiedName() + " --help`.";
-        var failure = new Failure(ErrorCode.BAD_OPTION, wrong.getMessage() + ". " + advice);
+        var failure = new CodedFailure(ErrorCode.BAD_OPTION, wrong.getMessage() + ". " + advice);
         return new Console(Arrays.asList(arguments).contains("--json") ? Console.Style.JSON : Console.Style.TEXT)
                 .fail(failure);
     }

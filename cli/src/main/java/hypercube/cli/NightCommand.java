@@ -1,11 +1,11 @@
 package hypercube.cli;
 
-import hypercube.cli.client.Destination;
-import hypercube.cli.client.Gateways;
-import hypercube.cli.client.Watcher;
-import hypercube.cli.night.Assignment;
-import hypercube.cli.night.Night;
-import hypercube.cli.night.Terms;
+import hypercube.cli.client.FailoverSession;
+import hypercube.cli.client.ProgressWatcher;
+import hypercube.cli.client.ResultDestination;
+import hypercube.cli.night.BatchOptions;
+import hypercube.cli.night.BatchQuery;
+import hypercube.cli.night.BatchRunner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,24 +54,24 @@ final class NightCommand extends ClientCommand {
     @Option(
             names = "--parallel",
             paramLabel = "N",
-            converter = Positive.Count.class,
+            converter = PositiveNumberConverter.Count.class,
             description = "Queries in flight at once (default: by the cluster's cores).")
     Integer parallel;
 
     @Option(
             names = "--gateways",
             paramLabel = "N",
-            converter = Positive.Count.class,
+            converter = PositiveNumberConverter.Count.class,
             description = "Spread the queries over N gateways (default: by the cluster's machines).")
     Integer gatewayCount;
 
     @Option(
             names = "--patience",
             paramLabel = "SECONDS",
-            converter = Positive.Count.class,
+            converter = PositiveNumberConverter.Count.class,
             description =
                     "Stop with exit code 3 once everything has been refused for this long (default: ${DEFAULT-VALUE}).")
-    int patienceSeconds = Terms.PATIENCE_SECONDS;
+    int patienceSeconds = BatchOptions.PATIENCE_SECONDS;
 
     static final class TimeOfDay implements ITypeConverter<LocalTime> {
         @Override
@@ -85,8 +85,8 @@ final class NightCommand extends ClientCommand {
     }
 
     @Override
-    void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
-        var terms = new Terms(
+    void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
+        var terms = new BatchOptions(
                 Optional.ofNullable(options.version),
                 Optional.ofNullable(deadline),
                 options.pairwise,
@@ -94,7 +94,8 @@ final class NightCommand extends ClientCommand {
                 Optional.ofNullable(parallel),
                 Optional.ofNullable(gatewayCount),
                 Duration.ofSeconds(patienceSeconds));
-        var night = new Night(Assignment.allIn(batch), Destination.of(out), terms, gateways, console.progress());
+        var night = new BatchRunner(
+                BatchQuery.allIn(batch), ResultDestination.of(out), terms, gateways, console.progress());
         options.applyTo(gateways);
         var summary = night.run();
         console.result(summary, summary.text());

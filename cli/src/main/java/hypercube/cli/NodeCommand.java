@@ -1,12 +1,12 @@
 package hypercube.cli;
 
-import hypercube.cluster.node.Node;
+import hypercube.cluster.node.ClusterNode;
 import java.nio.file.Path;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
 @CommandLine.Command(name = "node", description = "Run one machine's part of a real cluster, until it is stopped.")
-final class NodeCommand extends Command {
+final class NodeCommand extends Subcommand {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The cluster file.")
     Path config;
 
@@ -15,6 +15,6 @@ final class NodeCommand extends Command {
 
     @Override
     void run(Console console) throws Exception {
-        Node.run(config, name);
+        ClusterNode.run(config, name);
     }
 }

@@ -1,6 +1,6 @@
 package hypercube.cli;
 
-import hypercube.core.plan.PaperPlan;
+import hypercube.core.plan.SizeOnlyPlanner;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.LinkedHashMap;
@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @CommandLine.Command(name = "plan", description = "Lay out a grid from table sizes alone. Needs no data.")
-final class PlanCommand extends Command {
+final class PlanCommand extends Subcommand {
     @Parameters(paramLabel = "ATOMS", description = "The join, such as 'transfers(a,b) transfers(b,c) transfers(c,a)'.")
     String atoms;
 
@@ -25,14 +25,14 @@ final class PlanCommand extends Command {
             names = "--workers",
             required = true,
             paramLabel = "N",
-            converter = Positive.Count.class,
+            converter = PositiveNumberConverter.Count.class,
             description = "How many separate workers there are.")
     int workers;
 
     @Override
     void run(Console console) {
         try {
-            var plan = PaperPlan.of(atoms, rows, workers);
+            var plan = SizeOnlyPlanner.of(atoms, rows, workers);
             console.result(plan.fields(), plan.text());
         } catch (IllegalArgumentException bad) {
             throw new CodedException(ErrorCode.BAD_OPTION, bad.getMessage());

@@ -3,14 +3,14 @@ package hypercube.cli;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import hypercube.cli.client.Destination;
-import hypercube.cli.client.Draft;
-import hypercube.cli.client.Gateways;
-import hypercube.cli.client.LocalFolder;
-import hypercube.cli.client.Preview;
-import hypercube.cli.client.Query;
-import hypercube.cli.client.Watcher;
-import hypercube.cli.terminal.Table;
+import hypercube.cli.client.FailoverSession;
+import hypercube.cli.client.LocalResultFolder;
+import hypercube.cli.client.PreviewReply;
+import hypercube.cli.client.ProgressWatcher;
+import hypercube.cli.client.QueryRequest;
+import hypercube.cli.client.ResultDestination;
+import hypercube.cli.client.StagingFolder;
+import hypercube.cli.terminal.ResultTable;
 import hypercube.gateway.Json;
 import java.io.IOException;
 import java.util.Map;
@@ -39,27 +39,27 @@ final class QueryCommand extends ClientCommand {
     @Option(
             names = "--repeat",
             paramLabel = "K",
-            converter = Positive.Count.class,
+            converter = PositiveNumberConverter.Count.class,
             description = "Run K times in one engine, reusing no survey, tile or result.")
     int repeat = 1;
 
     @Option(names = "--format", description = "Without --out, print the rows as table (the default), csv or json.")
-    Table.Format format = Table.Format.TABLE;
+    ResultTable.OutputFormat format = ResultTable.OutputFormat.TABLE;
 
     @Option(
             names = "--max-rows",
             paramLabel = "N",
-            converter = Positive.Count.class,
+            converter = PositiveNumberConverter.Count.class,
             description = "Without --out, print at most N rows (default: 1,000 in a table, and otherwise all).")
     Optional<Integer> maxRows = Optional.empty();
 
     private final ArrayNode seconds = JsonNodeFactory.instance.arrayNode();
 
     @Override
-    void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
+    void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
         String sql = query.sql();
-        if (out != null && Destination.of(out) instanceof LocalFolder folder) {
-            Draft.requireFree(folder.path());
+        if (out != null && ResultDestination.of(out) instanceof LocalResultFolder folder) {
+            StagingFolder.requireFree(folder.path());
         }
         options.applyTo(gateways);
         for (int run = 1; run < repeat; run++) {
@@ -75,25 +75,25 @@ final class QueryCommand extends ClientCommand {
                     preview.table().in(format));
             console.note(preview.summary());
         } else {
-            var report = publish(sql, Destination.of(out), gateways, watcher);
-            console.result(report, Preview.summary(report) + " The result is in " + out + ".");
+            var report = publish(sql, ResultDestination.of(out), gateways, watcher);
+            console.result(report, PreviewReply.summary(report) + " The result is in " + out + ".");
         }
     }
 
-    private Preview preview(String sql, Gateways gateways, Watcher watcher) {
+    private PreviewReply preview(String sql, FailoverSession gateways, ProgressWatcher watcher) {
         return gateways.withFailover(gateway -> {
-            var run = Query.of(sql).announced();
+            var run = QueryRequest.of(sql).announced();
             var stopwatch = stopwatch();
-            var preview = watcher.follow(gateway, run.id(), () -> Preview.of(gateway, run, format, maxRows));
+            var preview = watcher.follow(gateway, run.id(), () -> PreviewReply.of(gateway, run, format, maxRows));
             stopwatch.accept(preview.report());
             return preview;
         });
     }
 
     /** A run whose result is written like the last one's, and then thrown away. */
-    private ObjectNode rehearse(String sql, Gateways gateways, Watcher watcher) {
+    private ObjectNode rehearse(String sql, FailoverSession gateways, ProgressWatcher watcher) {
         return gateways.withFailover(gateway -> {
-            var run = Query.of(sql).announced();
+            var run = QueryRequest.of(sql).announced();
             var stopwatch = stopwatch();
             var answer = watcher.follow(gateway, run.id(), () -> gateway.call("run", run.arguments()));
             gateway.call("release", Map.of("id", run.id()));
@@ -103,8 +103,9 @@ final class QueryCommand extends ClientCommand {
         });
     }
 
-    private ObjectNode publish(String sql, Destination destination, Gateways gateways, Watcher watcher) {
-        var run = Query.of(sql).announced();
+    private ObjectNode publish(
+            String sql, ResultDestination destination, FailoverSession gateways, ProgressWatcher watcher) {
+        var run = QueryRequest.of(sql).announced();
         var tried = new AtomicBoolean();
         return gateways.withFailover(gateway -> {
             // A gateway may have been lost between publishing and saying so.

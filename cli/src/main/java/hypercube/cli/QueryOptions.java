@@ -1,6 +1,6 @@
 package hypercube.cli;
 
-import hypercube.cli.client.Gateways;
+import hypercube.cli.client.FailoverSession;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.LinkedHashMap;
@@ -15,7 +15,7 @@ final class QueryOptions {
     @Option(
             names = "--workers",
             paramLabel = "N",
-            converter = Positive.Count.class,
+            converter = PositiveNumberConverter.Count.class,
             description = "Lay the grid out for N separate workers, and run it on whatever cores there are.")
     Integer workers;
 
@@ -25,7 +25,7 @@ final class QueryOptions {
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A session setting; see docs/settings.md.")
     Map<String, String> settings = new LinkedHashMap<>();
 
-    void applyTo(Gateways gateways) {
+    void applyTo(FailoverSession gateways) {
         settings.forEach((key, value) -> {
             if (!key.matches("[\\w.]+") || value.contains("`")) {
                 throw new CodedException(ErrorCode.BAD_OPTION, "'%s=%s' is not a setting.".formatted(key, value));

@@ -1,10 +1,10 @@
 package hypercube.cli;
 
-import hypercube.cli.client.Gateways;
-import hypercube.cli.client.Watcher;
-import hypercube.cli.shell.Conversation;
+import hypercube.cli.client.FailoverSession;
+import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.shell.Shell;
-import hypercube.cli.terminal.Table;
+import hypercube.cli.shell.ShellInterpreter;
+import hypercube.cli.terminal.ResultTable;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -21,17 +21,17 @@ final class ShellCommand extends ClientCommand {
     QueryOptions options;
 
     @Option(names = "--format", description = "Print rows as table (the default), csv or json.")
-    Table.Format format = Table.Format.TABLE;
+    ResultTable.OutputFormat format = ResultTable.OutputFormat.TABLE;
 
     @Override
-    void run(Console console, Gateways gateways, Watcher watcher) throws IOException {
+    void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
         options.applyTo(gateways);
         boolean interactive = System.console() != null;
-        var results = new ArrayList<Table>();
-        Conversation.Output output =
+        var results = new ArrayList<ResultTable>();
+        ShellInterpreter.ResultListener output =
                 json && !interactive ? (table, text) -> results.add(table) : (table, text) -> System.out.print(text);
-        var conversation =
-                new Conversation(gateways, watcher, console.progress(), json ? Table.Format.JSON : format, output);
+        var conversation = new ShellInterpreter(
+                gateways, watcher, console.progress(), json ? ResultTable.OutputFormat.JSON : format, output);
         var shell = new Shell(conversation, gateways, console.progress());
         if (interactive) {
             shell.talk();

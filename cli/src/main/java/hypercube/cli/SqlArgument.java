@@ -1,7 +1,7 @@
 package hypercube.cli;
 
 import hypercube.cli.client.SqlFile;
-import hypercube.store.disk.Locations;
+import hypercube.store.disk.LocationParser;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.File;
@@ -21,6 +21,6 @@ final class SqlArgument {
             return new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
         }
         boolean namesFile = new File(sqlOrFile).exists() || sqlOrFile.matches("\\S*/\\S*|.*\\.sql");
-        return namesFile ? SqlFile.read(Locations.local(sqlOrFile)) : sqlOrFile;
+        return namesFile ? SqlFile.read(LocationParser.local(sqlOrFile)) : sqlOrFile;
     }
 }

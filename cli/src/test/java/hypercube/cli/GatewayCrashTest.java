@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.MoreCollectors;
-import hypercube.cluster.report.Http;
+import hypercube.cluster.report.HttpRequests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +30,7 @@ class GatewayCrashTest {
     private static final String FATAL =
             "SELECT reflect('java.lang.Thread', 'sleep', 2000L), reflect('org.apache.spark.unsafe.Platform', 'freeMemory', 8L) FROM VALUES (1)";
 
-    private static final Http HTTP = new Http(Duration.ofMinutes(1), Map.of());
+    private static final HttpRequests HTTP = new HttpRequests(Duration.ofMinutes(1), Map.of());
 
     @TempDir
     Path folder;

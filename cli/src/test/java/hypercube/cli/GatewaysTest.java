@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.cluster.local.LocalCluster;
-import hypercube.gateway.client.Sessions;
+import hypercube.gateway.client.SessionFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,8 +37,8 @@ class GatewaysTest {
             var cluster = terminal.json("cluster", "up", "--machines", "3", "--cores", "4", "--memory", "1g");
             List<String> urls =
                     LocalCluster.at(folder.resolve(".hypercube")).orElseThrow().gatewayUrls();
-            SparkSession first = Sessions.remote(urls.get(0));
-            SparkSession second = Sessions.remote(urls.get(1));
+            SparkSession first = SessionFactory.remote(urls.get(0));
+            SparkSession second = SessionFactory.remote(urls.get(1));
 
             queryUntil(List.of(second), () -> executors(second) == 3 && executors(first) == 0);
             queryUntil(List.of(first, second), () -> executors(first) * executors(second) == 2);
@@ -102,7 +102,7 @@ class GatewaysTest {
     }
 
     private static Row gateway(SparkSession session) {
-        return Sessions.call(session, "CALL gateway()", Map.of()).get(0);
+        return SessionFactory.call(session, "CALL gateway()", Map.of()).get(0);
     }
 
     private static void await(Callable<Boolean> condition) throws Exception {

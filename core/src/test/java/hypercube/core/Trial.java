@@ -10,23 +10,23 @@ import hypercube.core.host.Problem;
 import hypercube.core.host.RandomProblem;
 import hypercube.core.host.Row;
 import hypercube.core.host.Splits;
-import hypercube.core.join.Parts;
-import hypercube.core.plan.Capacity;
-import hypercube.core.plan.Estimates;
-import hypercube.core.plan.Means;
-import hypercube.core.plan.Plan;
-import hypercube.core.plan.Planner;
-import hypercube.core.route.Axis;
+import hypercube.core.join.PartRange;
+import hypercube.core.plan.ClusterCapacity;
+import hypercube.core.plan.EstimateBuilder;
+import hypercube.core.plan.GridPlan;
+import hypercube.core.plan.GridPlanner;
+import hypercube.core.plan.OptimizerFeatures;
 import hypercube.core.route.Cell;
-import hypercube.core.route.Lane;
+import hypercube.core.route.RoutingAxis;
+import hypercube.core.route.RoutingGroup;
 import hypercube.core.shuffle.Slice;
-import hypercube.core.survey.Profile;
-import hypercube.core.survey.Survey;
-import hypercube.core.tile.Block;
-import hypercube.core.tile.BlockHeader;
-import hypercube.core.tile.BlockReader;
-import hypercube.core.tile.Chunk;
-import hypercube.core.tile.Rows;
+import hypercube.core.stats.AtomStatistics;
+import hypercube.core.stats.StatisticsCollector;
+import hypercube.core.tile.ColumnarRows;
+import hypercube.core.tile.InputChunk;
+import hypercube.core.tile.TileBlock;
+import hypercube.core.tile.TileBlockHeader;
+import hypercube.core.tile.TileBlockReader;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -67,8 +67,8 @@ final class Trial {
     private final Map<Long, Long> expected;
     private final boolean combines;
     private final int splitCount;
-    private final Means means;
-    private final Capacity capacity;
+    private final OptimizerFeatures means;
+    private final ClusterCapacity capacity;
 
     Trial(long seed) {
         this.seed = seed;
@@ -82,9 +82,10 @@ final class Trial {
         this.expected = answer.get();
         this.combines = random.nextInt(3) == 0;
         this.splitCount = 1 + random.nextInt(4);
-        this.means = new Means(has(Feature.SPLITTING), has(Feature.FOLDING), has(Feature.BANDS), random.nextInt(4) > 0);
+        this.means = new OptimizerFeatures(
+                has(Feature.SPLITTING), has(Feature.FOLDING), has(Feature.BANDS), random.nextInt(4) > 0);
         int workers = 1 + random.nextInt(random.nextInt(20) == 0 ? 2000 : 100);
-        this.capacity = new Capacity(
+        this.capacity = new ClusterCapacity(
                 random.nextInt(5) > 0 ? OptionalInt.of(workers) : OptionalInt.empty(),
                 has(Feature.REFINEMENT) ? 4 + random.nextInt(20) : 1 + random.nextInt(3),
                 1 + random.nextInt(2),
@@ -95,13 +96,13 @@ final class Trial {
     /** Returns what the trial really met on its way to an answer that is not empty. */
     Set<Feature> check(Path scratch) throws InterruptedException {
         Splits splits = splits();
-        Survey survey = survey(splits);
+        StatisticsCollector survey = survey(splits);
         assertTrue(survey.passes() <= 2 * problem.query().size(), "at most two passes for each atom");
         if (survey.isEmpty()) {
             assertEquals(Map.of(), expected, "the survey found nothing to join");
             return Set.of();
         }
-        Plan plan = plan(survey);
+        GridPlan plan = plan(survey);
         Splits.Mapped mapped = splits.map(plan.grid().routing(), 1 + random.nextInt(40), rows -> rows);
         long memoryBytes = has(Feature.TINY_MEMORY) ? random.nextInt(1 << random.nextInt(15)) : Long.MAX_VALUE;
         var executor = new Executor(problem, plan, mapped, memoryBytes, 1 + random.nextInt(9), scratch);
@@ -128,25 +129,25 @@ final class Trial {
     }
 
     private Splits splits() {
-        return new Splits(problem, splitCount, combines ? Chunk::combined : Chunk::compacted, random);
+        return new Splits(problem, splitCount, combines ? InputChunk::combined : InputChunk::compacted, random);
     }
 
-    private Survey survey(Splits splits) {
-        var survey = new Survey(problem.query(), splits, capacity.nominalWorkers());
+    private StatisticsCollector survey(Splits splits) {
+        var survey = new StatisticsCollector(problem.query(), splits, capacity.nominalWorkers());
         if (has(Feature.PRUNING) && means.eager()) {
             survey.pruneEagerly();
         } else if (has(Feature.PRUNING)) {
-            survey.prune(profiles -> new Planner(survey.query(), profiles, means, capacity).bytes());
+            survey.prune(profiles -> new GridPlanner(survey.query(), profiles, means, capacity).bytes());
         }
         return survey;
     }
 
-    private Plan plan(Survey survey) {
-        return new Planner(survey.query(), survey.profiles(), means, capacity).plan();
+    private GridPlan plan(StatisticsCollector survey) {
+        return new GridPlanner(survey.query(), survey.profiles(), means, capacity).plan();
     }
 
     /** A cell is joined whole, or piece by piece from one fetch, or as parts that each fetch for themselves. */
-    private void join(Plan plan, Splits.Mapped mapped, Cell whole, Executor executor) throws InterruptedException {
+    private void join(GridPlan plan, Splits.Mapped mapped, Cell whole, Executor executor) throws InterruptedException {
         long[] tileRows = mapped.totals().rows().values();
         Cell cell = whole.productive(tileRows);
         if (cell.regions().isEmpty()) {
@@ -163,23 +164,23 @@ final class Trial {
             executor.run(
                     cell,
                     pieces.stream()
-                            .map(piece -> new Slice(piece, Parts.ALL, true))
+                            .map(piece -> new Slice(piece, PartRange.ALL, true))
                             .toList());
         } else {
             for (Cell piece : pieces) {
-                int cut = random.nextInt(Parts.COUNT + 1);
+                int cut = random.nextInt(PartRange.COUNT + 1);
                 executor.run(
                         piece,
                         List.of(
-                                new Slice(piece, new Parts(cut, Parts.COUNT), false),
-                                new Slice(piece, new Parts(0, cut), false)));
+                                new Slice(piece, new PartRange(cut, PartRange.COUNT), false),
+                                new Slice(piece, new PartRange(0, cut), false)));
             }
         }
     }
 
     /** Sketches that arrive in another order give the same plan, and rows that are read in another the same tiles. */
-    private void checkDeterminism(Survey survey, Plan plan, Splits splits, Splits.Mapped mapped) {
-        Plan again = plan(survey(splits()));
+    private void checkDeterminism(StatisticsCollector survey, GridPlan plan, Splits splits, Splits.Mapped mapped) {
+        GridPlan again = plan(survey(splits()));
         assertEquals(explain(survey, plan, mapped), explain(survey, again, mapped));
         var remapped = splits.map(again.grid().routing(), 7, rows -> {
             var shuffled = new ArrayList<>(rows);
@@ -190,17 +191,18 @@ final class Trial {
         assertEquals(contents(plan, mapped), contents(plan, remapped));
     }
 
-    private Object explain(Survey survey, Plan plan, Splits.Mapped mapped) {
-        double[] stated =
-                survey.unpruned().stream().mapToDouble(Profile::statedRows).toArray();
-        return new Estimates(survey, stated, capacity).of(plan, mapped.totals(), new long[1], 0);
+    private Object explain(StatisticsCollector survey, GridPlan plan, Splits.Mapped mapped) {
+        double[] stated = survey.unpruned().stream()
+                .mapToDouble(AtomStatistics::statedRows)
+                .toArray();
+        return new EstimateBuilder(survey, stated, capacity).of(plan, mapped.totals(), new long[1], 0);
     }
 
     /** Every row of every mapper's tiles, with its mask and weight, in a fixed order. */
-    private static List<String> contents(Plan plan, Splits.Mapped mapped) {
+    private static List<String> contents(GridPlan plan, Splits.Mapped mapped) {
         List<String> contents = new ArrayList<>();
         for (int segment = 0; segment < mapped.segments().size(); segment++) {
-            for (Lane lane : plan.grid().routing().lanes()) {
+            for (RoutingGroup lane : plan.grid().routing().lanes()) {
                 for (int first : lane.firstTile()) {
                     for (int tile = first; tile < first + lane.refinement(); tile++) {
                         String place = segment + "/" + tile + "/";
@@ -213,16 +215,16 @@ final class Trial {
         return contents;
     }
 
-    private static List<String> rows(Lane lane, byte[] tile) {
-        List<Block> blocks = new ArrayList<>();
+    private static List<String> rows(RoutingGroup lane, byte[] tile) {
+        List<TileBlock> blocks = new ArrayList<>();
         for (int at = 0;
                 at < tile.length;
                 at += blocks.get(blocks.size() - 1).header().length()) {
             int start = at;
-            blocks.add(new Block(
-                    BlockHeader.read(tile, at), () -> ByteBuffer.wrap(tile).position(start)));
+            blocks.add(new TileBlock(
+                    TileBlockHeader.read(tile, at), () -> ByteBuffer.wrap(tile).position(start)));
         }
-        Rows rows = BlockReader.read(blocks, lane.columns(), lane.atoms());
+        ColumnarRows rows = TileBlockReader.read(blocks, lane.columns(), lane.atoms());
         return IntStream.range(0, rows.size())
                 .mapToObj(row -> (rows.masks() == null ? lane.atoms() : rows.masks()[row]) + " x" + rows.weight(row)
                         + IntStream.of(lane.columns())
@@ -231,7 +233,7 @@ final class Trial {
                 .toList();
     }
 
-    private void noteRouting(Plan plan, Splits.Mapped mapped) {
+    private void noteRouting(GridPlan plan, Splits.Mapped mapped) {
         note(
                 Feature.FOLDING,
                 plan.grid().cells().stream().anyMatch(cell -> cell.regions().size() > 1));
@@ -242,14 +244,14 @@ final class Trial {
                 !Arrays.equals(
                         mapped.totals().rows().values(),
                         mapped.totals().weights().values()));
-        for (Lane lane : plan.grid().routing().lanes()) {
+        for (RoutingGroup lane : plan.grid().routing().lanes()) {
             note(Feature.SHARED_LANE, Long.bitCount(lane.atoms()) > 1);
-            for (Axis axis : lane.axes()) {
-                note(Feature.BANDS, axis instanceof Axis.Banded);
-                note(Feature.SPREAD_ATOM, axis instanceof Axis.Spread);
+            for (RoutingAxis axis : lane.axes()) {
+                note(Feature.BANDS, axis instanceof RoutingAxis.Banded);
+                note(Feature.SPREAD_ATOM, axis instanceof RoutingAxis.Scattered);
                 note(
                         Feature.SPLITTING,
-                        axis instanceof Axis.Hashed hashed
+                        axis instanceof RoutingAxis.Hashed hashed
                                 && !hashed.buckets().splits().isEmpty());
             }
         }
@@ -269,7 +271,7 @@ final class Trial {
         return answer.values().stream().mapToLong(times -> times).sum();
     }
 
-    private static double rows(List<Profile> profiles) {
-        return profiles.stream().mapToDouble(Profile::rows).sum();
+    private static double rows(List<AtomStatistics> profiles) {
+        return profiles.stream().mapToDouble(AtomStatistics::rows).sum();
     }
 }

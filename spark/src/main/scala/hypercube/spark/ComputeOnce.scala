@@ -3,13 +3,13 @@ package hypercube.spark
 import scala.annotation.tailrec
 import scala.collection.mutable
 
-import hypercube.spark.recognise.{Materialized, SharedSubplan}
 import hypercube.spark.recognise.Repeatability.isRepeatable
+import hypercube.spark.recognise.{Materialized, SharedSubplan}
 import org.apache.spark.sql.catalyst.expressions.SubqueryExpression
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.hypercube.Plans
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types.DataType
 
 /**
@@ -25,7 +25,7 @@ private final class ComputeOnce(session: SparkSession) extends Rule[LogicalPlan]
   private def shareFenced(plan: LogicalPlan): LogicalPlan = {
     val shared = mutable.Map.empty[AnyRef, SharedSubplan]
     plan.transformUp {
-      case fence @ OptimizationFence(part, _) if Plans.isSelfContained(part) =>
+      case fence @ OptimizationFence(part, _) if PlanInternals.isSelfContained(part) =>
         val first = shared.getOrElseUpdate(fence.identity, new SharedSubplan(session, part))
         assert(
           DataType.equalsIgnoreNullability(part.schema, first.plan.schema),
@@ -41,7 +41,7 @@ private final class ComputeOnce(session: SparkSession) extends Rule[LogicalPlan]
    */
   @tailrec private def share(written: LogicalPlan): LogicalPlan = {
     val plan = shareSubqueries(written)
-    plan.collectFirst { case cte: CTERelationDef if Plans.isSelfContained(cte.child) => cte } match {
+    plan.collectFirst { case cte: CTERelationDef if PlanInternals.isSelfContained(cte.child) => cte } match {
       case None => plan
       case Some(cte) =>
         val shared = new SharedSubplan(session, cte.child)
@@ -62,7 +62,7 @@ private final class ComputeOnce(session: SparkSession) extends Rule[LogicalPlan]
     val shared = mutable.Map.empty[LogicalPlan, SharedSubplan]
     plan.transformAllExpressions {
       case copy: SubqueryExpression
-          if uses.getOrElse(copy.plan, 0) > 1 && !isRepeatable(copy.plan) && Plans.isSelfContained(copy.plan) =>
+          if uses.getOrElse(copy.plan, 0) > 1 && !isRepeatable(copy.plan) && PlanInternals.isSelfContained(copy.plan) =>
         copy.withNewPlan(
           Materialized(copy.plan.output, shared.getOrElseUpdate(copy.plan, new SharedSubplan(session, copy.plan))))
     }

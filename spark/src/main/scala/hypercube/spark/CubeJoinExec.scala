@@ -1,6 +1,6 @@
 package hypercube.spark
 
-import hypercube.spark.recognise.{Block, CubeJoin, Materialized, SharedSubplan, Totals}
+import hypercube.spark.recognise.{CubeJoin, GroupedOutput, Materialized, MultiJoin, SharedSubplan}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -10,10 +10,10 @@ import org.apache.spark.sql.execution.{LeafExecNode, SparkPlan, SparkStrategy}
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 
 /** Runs a [[CubeJoin]]. */
-final case class CubeJoinExec(output: Seq[Attribute], @transient block: Block, totals: Option[Totals])(
+final case class CubeJoinExec(output: Seq[Attribute], @transient block: MultiJoin, totals: Option[GroupedOutput])(
     @transient private val logical: CubeJoin)
     extends LeafExecNode {
-  @transient private lazy val joined = PreparedBlocks.output(session, logical)
+  @transient private lazy val joined = PreparedJoins.output(session, logical)
 
   override protected def doExecute(): RDD[InternalRow] = joined
 
@@ -23,18 +23,18 @@ final case class CubeJoinExec(output: Seq[Attribute], @transient block: Block, t
 /** Reads what is [[Materialized]]. */
 final case class MaterializedExec(output: Seq[Attribute], @transient shared: SharedSubplan) extends LeafExecNode {
   override protected def doExecute(): RDD[InternalRow] =
-    shared.rows(copied => Watches.current(session).foreach(_.audience.moved(copied)))
+    shared.rows(copied => QueryStatsRegistry.current(session).foreach(_.audience.moved(copied)))
 }
 
 /** Plans the blocks, and takes note of the joins that are left. */
 private final class PlanCubeJoins(session: SparkSession) extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case cube: CubeJoin =>
-      Watches.current(session).foreach(_.planned(cube.block))
+      QueryStatsRegistry.current(session).foreach(_.planned(cube.block))
       Seq(CubeJoinExec(cube.output, cube.block, cube.totals)(cube))
     case Materialized(output, shared) => Seq(MaterializedExec(output, shared))
     case join: Join =>
-      if (!isAdapting(join)) Watches.current(session).foreach(_.leftToSpark(RecogniseBlocks.whyNot(join)))
+      if (!isAdapting(join)) QueryStatsRegistry.current(session).foreach(_.leftToSpark(RecogniseBlocks.whyNot(join)))
       Nil
     case _ => Nil
   }

@@ -3,10 +3,10 @@ package hypercube.spark
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.report.{BlockEstimate, Estimate}
-import hypercube.spark.columns.InputEvaluationException
-import hypercube.spark.recognise.{Block, CubeJoin, Materialized, Repeatability, SharedSubplan}
-import hypercube.spark.round.{Progress, Round}
+import hypercube.core.report.{JoinEstimate, QueryEstimate}
+import hypercube.spark.codegen.InputEvaluationException
+import hypercube.spark.driver.{JoinProgress, MultiwayJoinExecution}
+import hypercube.spark.recognise.{CubeJoin, Materialized, MultiJoin, Repeatability, SharedSubplan}
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.{Row, SparkSession, classic}
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -14,13 +14,13 @@ import org.apache.spark.sql.catalyst.plans.logical.{Command, Join, LogicalPlan, 
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.command.{ExecutedCommandExec, ExplainCommand, LeafRunnableCommand}
-import org.apache.spark.sql.hypercube.Plans
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /** Spark's EXPLAIN, with the estimate before it. */
 private final case class ExplainCube(explain: ExplainCommand) extends LeafRunnableCommand {
   override def output: Seq[Attribute] = explain.output
 
-  override def run(session: SparkSession): Seq[Row] = Watches.aside(session) {
+  override def run(session: SparkSession): Seq[Row] = QueryStatsRegistry.aside(session) {
     val spark = explain.run(session)
     val planned = !spark.head.getString(0).startsWith("Error occurred") && !explain.logicalPlan.isInstanceOf[Command]
     val engine = session.asInstanceOf[classic.SparkSession]
@@ -37,17 +37,22 @@ private object ExplainCube extends SparkStrategy {
     case _ => Nil
   }
 
-  private def rehearse(session: classic.SparkSession, block: Block): BlockEstimate =
+  private def rehearse(session: classic.SparkSession, block: MultiJoin): JoinEstimate =
     QueryScopes.of(session.sparkContext).apart { scope =>
-      new Round(session, scope, block, Settings.tuning(session.sessionState.conf), new Progress(block.round)).rehearse()
+      new MultiwayJoinExecution(
+        session,
+        scope,
+        block,
+        HypercubeSettings.tuning(session.sessionState.conf),
+        new JoinProgress(block.round)).rehearse()
     }
 
   /** Surveys the blocks whose inputs can be read where they lie, and names the others. */
-  def estimate(session: classic.SparkSession, optimised: LogicalPlan): Estimate = {
-    val blocks = Seq.newBuilder[BlockEstimate]
+  def estimate(session: classic.SparkSession, optimised: LogicalPlan): QueryEstimate = {
+    val blocks = Seq.newBuilder[JoinEstimate]
     val fallbacks, leftOut = Seq.newBuilder[String]
     val visited = mutable.Set.empty[SharedSubplan]
-    def visitApart(part: LogicalPlan): Unit = visit(Plans.resume(session, part).optimizedPlan)
+    def visitApart(part: LogicalPlan): Unit = visit(PlanInternals.resume(session, part).optimizedPlan)
     def visit(plan: LogicalPlan): Unit = plan match {
       case cube @ CubeJoin(_, block, _) =>
         val computed = block.sources.map(_.plan).filterNot(Repeatability.isPlain)
@@ -69,7 +74,7 @@ private object ExplainCube extends SparkStrategy {
         (plan.children ++ plan.subqueries).foreach(visit)
     }
     session.withActive(visit(optimised))
-    new Estimate(blocks.result().asJava, fallbacks.result().distinct.asJava, leftOut.result().asJava)
+    new QueryEstimate(blocks.result().asJava, fallbacks.result().distinct.asJava, leftOut.result().asJava)
   }
 
   private def hasJoin(plan: LogicalPlan): Boolean =

@@ -5,10 +5,10 @@ import java.util.function.{BooleanSupplier, Consumer}
 
 import scala.jdk.OptionConverters._
 
-import hypercube.core.report.{Estimate, Report}
+import hypercube.core.report.{QueryEstimate, QueryReport}
+import hypercube.spark.driver.DriverRuntime
 import hypercube.spark.family.Family
 import hypercube.spark.recognise.CubeJoin
-import hypercube.spark.round.Desk
 import hypercube.spark.scope.{QueryScopes, ScopeHandle}
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.{Dataset, SparkSession}
@@ -17,7 +17,7 @@ import org.apache.spark.sql.{Dataset, SparkSession}
 object Hypercube {
 
   /** Surveys and plans the query's blocks. No row moves. */
-  def explain(query: Dataset[_]): Estimate = Watches.aside(query.sparkSession) {
+  def explain(query: Dataset[_]): QueryEstimate = QueryStatsRegistry.aside(query.sparkSession) {
     ExplainCube.estimate(query.queryExecution.sparkSession, query.queryExecution.optimizedPlan)
   }
 
@@ -27,7 +27,7 @@ object Hypercube {
    */
   def expect(query: Dataset[_]): Unit = {
     val session = query.queryExecution.sparkSession
-    if (Settings.tuning(session.sessionState.conf).share) {
+    if (HypercubeSettings.tuning(session.sessionState.conf).share) {
       query.queryExecution.optimizedPlan.collectWithSubqueries { case cube: CubeJoin =>
         Family.expect(session, cube.block)
       }
@@ -38,7 +38,8 @@ object Hypercube {
    * Follows whatever this thread runs until the watch is closed. `onEstimate` hears the estimate so far each time that
    * a block has been planned, before the block's rows move; if it throws, the query fails with that exception.
    */
-  def watch(session: SparkSession, onEstimate: Consumer[Estimate]): Watch = Watches.watch(session, onEstimate)
+  def watch(session: SparkSession, onEstimate: Consumer[QueryEstimate]): QueryStats =
+    QueryStatsRegistry.watch(session, onEstimate)
 
   /**
    * Makes one query of all that this thread runs until the result is closed, for a program that will not run those
@@ -48,9 +49,10 @@ object Hypercube {
   def scope(session: SparkSession): ScopeHandle = QueryScopes.of(session.sparkContext).open()
 
   /** `workWaits` says whether the driver has work for which idle executors would be a stall. */
-  def liveness(context: SparkContext, workWaits: BooleanSupplier): Liveness =
-    new Liveness(Desk.of(context), workWaits)
+  def liveness(context: SparkContext, workWaits: BooleanSupplier): DriverLivenessProbes =
+    new DriverLivenessProbes(DriverRuntime.of(context), workWaits)
 
   /** The report of the session's latest query that had a join, whether or not it was watched. */
-  def latestReport(session: SparkSession): Optional[Report] = Watches.latest(session).map(_.report()).toJava
+  def latestReport(session: SparkSession): Optional[QueryReport] =
+    QueryStatsRegistry.latest(session).map(_.report()).toJava
 }

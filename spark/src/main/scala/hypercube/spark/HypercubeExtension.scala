@@ -5,12 +5,12 @@ import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
-import org.apache.spark.sql.hypercube.Plans
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /** Installs the join: `spark.sql.extensions=hypercube.spark.HypercubeExtension`. */
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
-    Plans.avoidCteIdClashes()
+    PlanInternals.avoidCteIdClashes()
     extensions.injectPlanNormalizationRule(_ => KeepFloatingPointOrder)
     extensions.injectPlanNormalizationRule(_ => KeepCorrelationUnderLimit)
     extensions.injectPlanNormalizationRule(session => new MarkUnrepeatable(session.asInstanceOf[SparkSession]))

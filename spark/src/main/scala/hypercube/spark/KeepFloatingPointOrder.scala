@@ -1,6 +1,6 @@
 package hypercube.spark
 
-import hypercube.spark.columns.Words
+import hypercube.spark.codegen.WordTypes
 import hypercube.spark.recognise.Rounded
 import org.apache.spark.sql.catalyst.expressions.{Add, Expression, Multiply}
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
@@ -16,7 +16,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.BINARY_ARITHMETIC
  */
 private object KeepFloatingPointOrder extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    if (!Settings.isEnabled(conf)) plan
+    if (!HypercubeSettings.isEnabled(conf)) plan
     else
       plan.transformUpWithSubqueriesAndPruning(_.containsPattern(BINARY_ARITHMETIC)) {
         // Spark has accepted the columns of a GROUP BY by its own comparison, and must be able to match them again.
@@ -26,7 +26,7 @@ private object KeepFloatingPointOrder extends Rule[LogicalPlan] {
       }
 
   private def mark: PartialFunction[Expression, Expression] = {
-    case chain @ (_: Add | _: Multiply) if chain.resolved && Words.areFloating(chain.dataType) =>
+    case chain @ (_: Add | _: Multiply) if chain.resolved && WordTypes.areFloating(chain.dataType) =>
       chain.mapChildren(term => if (term.getClass == chain.getClass) Rounded(term) else term)
   }
 }

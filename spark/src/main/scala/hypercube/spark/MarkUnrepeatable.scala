@@ -3,7 +3,7 @@ package hypercube.spark
 import scala.collection.mutable
 import scala.util.Try
 
-import hypercube.spark.recognise.Equivalence
+import hypercube.spark.recognise.PlanEquivalence
 import hypercube.spark.recognise.Repeatability.{isRepeatable, isRepeatableStep}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.PullupCorrelatedPredicates
@@ -11,8 +11,8 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, INNER_LIKE_JOIN, LATERAL_JOIN, PLAN_EXPRESSION}
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.hypercube.Plans
-import org.apache.spark.sql.hypercube.Plans.readsOuterRows
+import org.apache.spark.sql.hypercube.PlanInternals
+import org.apache.spark.sql.hypercube.PlanInternals.readsOuterRows
 import org.apache.spark.sql.types.ObjectType
 
 /**
@@ -37,7 +37,7 @@ private final class MarkUnrepeatable(session: SparkSession) extends Rule[Logical
     val twins = choices(plan).groupBy(identity).filter(_._2.size > 1).keySet
     val definitions = mutable.LinkedHashMap.empty[Any, CTERelationDef]
     def named(part: LogicalPlan): LogicalPlan =
-      if (Plans.isCached(session, part)) part
+      if (PlanInternals.isCached(session, part)) part
       else if (!isShareableChoice(part) || !twins(twinKey(part))) mapBelow(part)(named)
       else {
         val key = twinKey(part)
@@ -61,7 +61,7 @@ private final class MarkUnrepeatable(session: SparkSession) extends Rule[Logical
   /** Each copy of a WITH numbers its definitions anew. */
   private def twinKey(step: LogicalPlan): Any = {
     val ids = definitionsIn(step).keys.toSeq.sorted
-    Equivalence.key(step.transformUpWithSubqueries {
+    PlanEquivalence.key(step.transformUpWithSubqueries {
       case cte: CTERelationDef => cte.copy(id = ids.indexOf(cte.id).toLong)
       case use: CTERelationRef => use.copy(cteId = ids.indexOf(use.cteId).toLong)
     })
@@ -70,7 +70,7 @@ private final class MarkUnrepeatable(session: SparkSession) extends Rule[Logical
   /** A step that reads a WITH is shared along with it. A JVM object cannot be stored. */
   private def isShareableChoice(step: LogicalPlan): Boolean = {
     def chooses = if (step.isInstanceOf[WithCTE]) !isRepeatable(step) else !isRepeatableStep(step)
-    def canBeStored = Plans.isSelfContained(step) && !step.output.exists(_.dataType.isInstanceOf[ObjectType])
+    def canBeStored = PlanInternals.isSelfContained(step) && !step.output.exists(_.dataType.isInstanceOf[ObjectType])
     def drawsForItself = step.exists(_.expressions.exists(_.exists(hasNoSeed)))
     step.containsAnyPattern(INNER_LIKE_JOIN, LATERAL_JOIN) && chooses && canBeStored && !drawsForItself
   }
@@ -89,7 +89,7 @@ private final class MarkUnrepeatable(session: SparkSession) extends Rule[Logical
         case reader if !reader.isInstanceOf[Command] && needsDomain(reader) =>
           val hoisted = mutable.LinkedHashMap.empty[Long, CTERelationDef]
           def bare(part: LogicalPlan): LogicalPlan = part match {
-            case _ if Plans.isCached(session, part) || part.isInstanceOf[UnionLoop] => part
+            case _ if PlanInternals.isCached(session, part) || part.isInstanceOf[UnionLoop] => part
             case WithCTE(body, definitions) =>
               definitions.foreach(cte => hoisted.getOrElseUpdate(cte.id, cte))
               bare(body)
@@ -163,7 +163,7 @@ private final class MarkUnrepeatable(session: SparkSession) extends Rule[Logical
     }
 
   private def fenced(steps: LogicalPlan => Boolean, isPrunable: Boolean)(plan: LogicalPlan): LogicalPlan =
-    if (plan.isInstanceOf[OptimizationFence] || Plans.isCached(session, plan)) plan
+    if (plan.isInstanceOf[OptimizationFence] || PlanInternals.isCached(session, plan)) plan
     else if (steps(plan) && !readsOuterRows(plan)) OptimizationFence(plan, isPrunable)(new Object)
     else mapBelow(plan)(fenced(steps, isPrunable))
 

@@ -1,6 +1,13 @@
 package hypercube.spark
 
-import hypercube.spark.recognise.{BlockReader, CubeJoin, Fallbacks, Joins, Materialized, Totals}
+import hypercube.spark.recognise.{
+  CubeJoin,
+  FallbackPolicy,
+  FlattenedJoins,
+  GroupedOutput,
+  Materialized,
+  MultiJoinBuilder
+}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -12,13 +19,14 @@ import org.apache.spark.sql.catalyst.trees.TreePattern
  */
 private object RecogniseBlocks extends Rule[LogicalPlan] {
   def appliesTo(plan: LogicalPlan): Boolean =
-    Settings.isEnabled(conf) && !plan.isStreaming && !plan.isInstanceOf[RowLevelWrite]
+    HypercubeSettings.isEnabled(conf) && !plan.isStreaming && !plan.isInstanceOf[RowLevelWrite]
 
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!appliesTo(plan)) plan
     else {
       val ready =
-        Joins.withKeysComputedBelow(Fallbacks.belowFileReaders(plan.transformAllExpressions(readersOfSharedCtes)))
+        FlattenedJoins.withKeysComputedBelow(
+          FallbackPolicy.belowFileReaders(plan.transformAllExpressions(readersOfSharedCtes)))
       ready.transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) { case node =>
         recognise(node).fold(node)(keepingOutput(node, _))
       }
@@ -31,16 +39,16 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
   }
 
   def whyNot(join: Join): String =
-    s"${Fallbacks.describe(join)}: ${if (Settings.isEnabled(conf)) Fallbacks.reason(join)
+    s"${FallbackPolicy.describe(join)}: ${if (HypercubeSettings.isEnabled(conf)) FallbackPolicy.reason(join)
       else "pairwise joins were asked for"}"
 
   private def recognise(node: LogicalPlan): Option[LogicalPlan] = node match {
     case whole @ Aggregate(_, _, input: Project, _) if input.deterministic =>
-      Joins.blockAt(input.child).flatMap(subtotalled(whole, input, _))
+      FlattenedJoins.blockAt(input.child).flatMap(subtotalled(whole, input, _))
     case project @ Project(columns, root) =>
-      Joins.blockAt(root).map(joins => Project(columns, replace(root, joins, project.references, None)))
+      FlattenedJoins.blockAt(root).map(joins => Project(columns, replace(root, joins, project.references, None)))
     case join: Join =>
-      Joins.blockAt(join).map(joins => Project(join.output, replace(join, joins, join.outputSet, None)))
+      FlattenedJoins.blockAt(join).map(joins => Project(join.output, replace(join, joins, join.outputSet, None)))
     case _ => None
   }
 
@@ -51,10 +59,10 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
     after
   }
 
-  private def subtotalled(aggregate: Aggregate, input: Project, joins: Joins): Option[Aggregate] = {
+  private def subtotalled(aggregate: Aggregate, input: Project, joins: FlattenedJoins): Option[Aggregate] = {
     val plain = joins.inputs.flatMap(_.output).filter(column => !joins.aliases.contains(column.exprId))
     val passed = AttributeSet(input.projectList.collect { case column: Attribute => column })
-    Subtotals.of(aggregate, AttributeSet(plain).intersect(passed)).map { subtotals =>
+    PartialAggregatePushdown.of(aggregate, AttributeSet(plain).intersect(passed)).map { subtotals =>
       val kept = input.projectList.filter(column => subtotals.rest.references.contains(column))
       val cube = replace(input.child, joins, AttributeSet(kept.flatMap(_.references)), Some(subtotals))
       subtotals.rest.copy(child = Project(kept ++ subtotals.columns, cube))
@@ -64,9 +72,9 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
   /** A plan that has at least the `needed` columns of `root`, in no particular order. */
   private def replace(
       root: LogicalPlan,
-      joins: Joins,
+      joins: FlattenedJoins,
       needed: AttributeSet,
-      subtotals: Option[Subtotals]): LogicalPlan = {
+      subtotals: Option[PartialAggregatePushdown]): LogicalPlan = {
     val wanted = (root.output.filter(needed.contains) ++ joins.afterwards.flatMap(_.references)).distinctBy(_.exprId)
     val columns = wanted.map { column =>
       joins.aliases
@@ -76,11 +84,11 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
     val used = AttributeSet(columns.flatMap(_.references))
     val output = joins.inputs.flatMap(_.output).filter(used.contains).distinctBy(_.exprId)
     val (summed, added) = (subtotals.toSeq.flatMap(_.summed), subtotals.toSeq.flatMap(_.columns))
-    val totals = subtotals.map(_ => Totals(summed.size))
+    val totals = subtotals.map(_ => GroupedOutput(summed.size))
     val ofOneTuple =
       totals.toSeq.flatMap(_.ofOne(summed)).zip(added).map { case (value, as) => Alias(value, as.name)() }
-    val written = Project(output ++ ofOneTuple, Joins.withEveryColumn(root))
-    val cube = CubeJoin(output ++ added, BlockReader.read(joins, output ++ summed), totals)(written)
+    val written = Project(output ++ ofOneTuple, FlattenedJoins.withEveryColumn(root))
+    val cube = CubeJoin(output ++ added, MultiJoinBuilder.read(joins, output ++ summed), totals)(written)
     joins.afterwards.reduceOption(And).foldRight[LogicalPlan](Project(columns ++ added, cube))(Filter)
   }
 }
@@ -92,7 +100,7 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
  */
 private object ReopenBlocks extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    if (plan.exists(Joins.blockAt(_).nonEmpty)) reopen(plan) else plan
+    if (plan.exists(FlattenedJoins.blockAt(_).nonEmpty)) reopen(plan) else plan
 
   private def reopen(plan: LogicalPlan) = plan.transformUp {
     case cube: CubeJoin if cube.totals.isEmpty && cube.written.output.map(_.exprId) == cube.output.map(_.exprId) =>

@@ -15,7 +15,8 @@ import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
  */
 private object SortBeforeDrawing extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
-    case exchange: ShuffleExchangeExec if exchange.outputPartitioning.numPartitions > 1 && Settings.isEnabled(conf) =>
+    case exchange: ShuffleExchangeExec
+        if exchange.outputPartitioning.numPartitions > 1 && HypercubeSettings.isEnabled(conf) =>
       exchange.mapChildren(inStage)
   }
 

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.core.report.Estimate;
+import hypercube.core.report.QueryEstimate;
 import hypercube.spark.fuzz.Snapshots;
 import java.io.File;
 import java.io.IOException;
@@ -63,7 +63,7 @@ class CancellationTest {
     Path signals;
 
     private final SparkSession spark = cluster.newSession();
-    private final AtomicReference<Watch> watch = new AtomicReference<>();
+    private final AtomicReference<QueryStats> watch = new AtomicReference<>();
     private FutureTask<Void> query;
     private Thread caller;
 
@@ -194,7 +194,7 @@ class CancellationTest {
         awaitFailure();
     }
 
-    private void start(Runnable action, Consumer<Estimate> onEstimate) {
+    private void start(Runnable action, Consumer<QueryEstimate> onEstimate) {
         query = new FutureTask<>(() -> {
             spark.sparkContext().setJobGroup(NAME, NAME, false);
             spark.sparkContext().addJobTag(NAME);

@@ -42,7 +42,7 @@ class ExplainTest {
     void blocksSideBySideAreAllEstimatedBeforeAnyRowMoves() {
         var count = "SELECT count(*) FROM t a JOIN t b ON b.src = a.dst WHERE a.src > ";
         var query = T + "%1$s 1 UNION ALL %1$s 2 UNION ALL SELECT (%1$s 3)".formatted(count);
-        var watch = new AtomicReference<Watch>();
+        var watch = new AtomicReference<QueryStats>();
         var movedByEstimate = new CopyOnWriteArrayList<Long>();
         watch.set(Hypercube.watch(
                 spark, estimate -> movedByEstimate.add(watch.get().report().shuffledRows())));

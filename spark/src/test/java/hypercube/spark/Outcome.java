@@ -3,7 +3,7 @@ package hypercube.spark;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.core.report.Report;
+import hypercube.core.report.QueryReport;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -12,7 +12,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
 /** A query's answer, and the engine's account of how it got it. */
-public record Outcome(Answer answer, Report report) {
+public record Outcome(Answer answer, QueryReport report) {
     public static Outcome of(SparkSession session, String sql) {
         return of(session, () -> session.sql(sql));
     }

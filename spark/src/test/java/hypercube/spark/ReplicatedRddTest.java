@@ -11,7 +11,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.hypercube.ReplicatedRdd;
-import org.apache.spark.sql.hypercube.Scheduler;
+import org.apache.spark.sql.hypercube.SparkSchedulerState;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,7 +27,7 @@ class ReplicatedRddTest {
     void rowsGetASecondCopyOnAnExecutorThatHasJustCome() throws Exception {
         try (var spark = LocalSpark.cluster(2, 2, 1024, Map.of("spark.storage.cachedPeersTtl", 600_000))) {
             var context = spark.sparkContext();
-            var scheduler = new Scheduler(context);
+            var scheduler = new SparkSchedulerState(context);
             Eventually.holds("both can store rows", () -> scheduler.locations().size() == 2);
             // Spark counts what is killed and requested from zero, unless it has been told the number.
             context.requestExecutors(2);

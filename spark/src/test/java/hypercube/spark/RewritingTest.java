@@ -2,7 +2,7 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.core.report.Estimate;
+import hypercube.core.report.QueryEstimate;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +38,7 @@ class RewritingTest {
     @MethodSource("rewritings")
     void shipsNoMoreThanTheOriginal(String name, String intent, String sql) throws Exception {
         var spark = Tidemark.session(SETTINGS);
-        Estimate original = Hypercube.explain(spark.sql(Tidemark.query(name)));
+        QueryEstimate original = Hypercube.explain(spark.sql(Tidemark.query(name)));
         var outcome = Outcome.of(spark, sql)
                 .assertAnswer(Tidemark.duckDbAnswer(Tidemark.query(name)))
                 .assertOneRound();

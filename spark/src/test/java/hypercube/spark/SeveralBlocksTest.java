@@ -2,7 +2,7 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import hypercube.core.report.Estimate;
+import hypercube.core.report.QueryEstimate;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Tag;
@@ -28,14 +28,14 @@ class SeveralBlocksTest {
             """)
     void anEstimateSaysWhetherMoreBlocksFollow(String name, int blocks, String query) {
         var spark = LocalSpark.session();
-        var told = new CopyOnWriteArrayList<Estimate>();
+        var told = new CopyOnWriteArrayList<QueryEstimate>();
         try (var watch = Hypercube.watch(spark, told::add)) {
             spark.sql(PATHS + query).collectAsList();
             assertEquals(List.of(), watch.report().estimate().leftOut());
         }
 
         assertEquals(blocks, told.size());
-        for (Estimate soFar : told) {
+        for (QueryEstimate soFar : told) {
             assertEquals(soFar.blocks().size() == blocks, soFar.leftOut().isEmpty(), soFar::text);
         }
     }

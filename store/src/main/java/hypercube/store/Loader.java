@@ -4,22 +4,22 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
-import hypercube.store.disk.Disk;
+import hypercube.store.disk.StoreDisk;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
-import hypercube.store.input.Columns;
-import hypercube.store.input.Input;
-import hypercube.store.input.Unreadable;
-import hypercube.store.table.Contents;
-import hypercube.store.table.FileWriter;
-import hypercube.store.table.Snapshots;
-import hypercube.store.version.Draft;
-import hypercube.store.version.History;
-import hypercube.store.version.Hold;
-import hypercube.store.version.Holds;
+import hypercube.store.input.InputSchema;
+import hypercube.store.input.LoadInput;
+import hypercube.store.input.ReadErrorClassifier;
+import hypercube.store.table.DataFileWriter;
+import hypercube.store.table.SnapshotContents;
+import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.Leases;
+import hypercube.store.version.LoadTransaction;
+import hypercube.store.version.LoadVersion;
 import hypercube.store.version.Snapshot;
-import hypercube.store.version.Version;
+import hypercube.store.version.VersionHistory;
+import hypercube.store.version.VersionPin;
+import hypercube.store.version.VersionPins;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -35,7 +35,7 @@ import org.apache.spark.sql.SparkSession;
  * The way of a load: check the input, write and sync its files, then publish them on top of the latest version. A load
  * that loses the race for a number keeps its files and builds on the winner.
  */
-record Loader(Disk disk, History history, Leases leases, Holds holds, Snapshots snapshots) {
+record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins holds, SnapshotMetadata snapshots) {
     private static final int MOST_RACES_LOST = 1000;
 
     /** What makes values come back exactly, whatever the caller's session says. */
@@ -51,25 +51,25 @@ record Loader(Disk disk, History history, Leases leases, Holds holds, Snapshots 
     /** A table's next snapshot depends on nothing else in the version before, so it can survive a lost race. */
     private record Change(String table, Optional<Snapshot> appendedTo) {}
 
-    Version load(SparkSession caller, Load load) throws IOException {
-        Optional<Version> repeated = repeated(load);
+    LoadVersion load(SparkSession caller, LoadSpec load) throws IOException {
+        Optional<LoadVersion> repeated = repeated(load);
         if (repeated.isPresent()) {
             return repeated.get();
         }
         SparkSession spark = caller.newSession();
         SETTINGS.forEach(spark.conf()::set);
         try {
-            Map<String, Input> inputs = read(spark, load);
-            try (Draft draft = new Draft(disk, history, leases)) {
-                Map<String, Contents> written = new TreeMap<>();
+            Map<String, LoadInput> inputs = read(spark, load);
+            try (LoadTransaction draft = new LoadTransaction(disk, history, leases)) {
+                Map<String, SnapshotContents> written = new TreeMap<>();
                 for (var input : inputs.entrySet()) {
-                    Input rows = input.getValue();
-                    written.put(input.getKey(), FileWriter.write(rows.rows(), rows.bytes(), disk, draft.folder()));
+                    LoadInput rows = input.getValue();
+                    written.put(input.getKey(), DataFileWriter.write(rows.rows(), rows.bytes(), disk, draft.folder()));
                 }
                 return publish(load, written, draft);
             }
         } catch (Exception failure) { // Spark throws checked exceptions undeclared.
-            Optional<CodedException> coded = CodedException.in(failure).or(() -> Unreadable.in(failure));
+            Optional<CodedException> coded = CodedException.in(failure).or(() -> ReadErrorClassifier.in(failure));
             if (coded.isPresent()) {
                 throw coded.get();
             }
@@ -77,26 +77,27 @@ record Loader(Disk disk, History history, Leases leases, Holds holds, Snapshots 
         }
     }
 
-    private Map<String, Input> read(SparkSession spark, Load load) throws IOException {
-        Map<String, List<String>> paths =
-                load.sources().stream().collect(groupingBy(Load.Source::table, mapping(Load.Source::path, toList())));
-        Map<String, Input> inputs = new TreeMap<>();
-        try (Hold latest = holds.holdLatest().orElse(null)) {
+    private Map<String, LoadInput> read(SparkSession spark, LoadSpec load) throws IOException {
+        Map<String, List<String>> paths = load.sources().stream()
+                .collect(groupingBy(LoadSpec.Source::table, mapping(LoadSpec.Source::path, toList())));
+        Map<String, LoadInput> inputs = new TreeMap<>();
+        try (VersionPin latest = holds.holdLatest().orElse(null)) {
             for (String table : paths.keySet()) {
                 Optional<Snapshot> old = appendedTo(load, table, latest);
-                Optional<Columns> columns =
+                Optional<InputSchema> columns =
                         old.isPresent() ? Optional.of(columnsOf(table, old.get())) : Optional.empty();
-                inputs.put(table, Input.read(spark, paths.get(table), columns));
+                inputs.put(table, LoadInput.read(spark, paths.get(table), columns));
             }
         }
         return inputs;
     }
 
-    private Version publish(Load load, Map<String, Contents> written, Draft draft) throws IOException {
+    private LoadVersion publish(LoadSpec load, Map<String, SnapshotContents> written, LoadTransaction draft)
+            throws IOException {
         Map<Change, Snapshot> built = new HashMap<>();
         for (int lost = 0; lost < MOST_RACES_LOST; lost++) {
-            try (Hold base = holds.holdLatest().orElse(null)) {
-                Optional<Version> repeated = repeated(load);
+            try (VersionPin base = holds.holdLatest().orElse(null)) {
+                Optional<LoadVersion> repeated = repeated(load);
                 if (repeated.isPresent()) {
                     return repeated.get();
                 }
@@ -111,7 +112,7 @@ record Loader(Disk disk, History history, Leases leases, Holds holds, Snapshots 
                 }
                 long number = base == null ? 1 : base.version().number() + 1;
                 Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-                Version version = new Version(number, draft.id(), now, load.key(), tables);
+                LoadVersion version = new LoadVersion(number, draft.id(), now, load.key(), tables);
                 if (draft.publish(version)) {
                     return version;
                 }
@@ -120,27 +121,28 @@ record Loader(Disk disk, History history, Leases leases, Holds holds, Snapshots 
         throw new CodedException(ErrorCode.LIMIT_REACHED, "Too many loads are racing; try again later.");
     }
 
-    private Optional<Version> repeated(Load load) throws IOException {
+    private Optional<LoadVersion> repeated(LoadSpec load) throws IOException {
         return load.key().isPresent() ? history.withKey(load.key().get()) : Optional.empty();
     }
 
-    private Contents apply(Change change, Contents written) throws IOException {
+    private SnapshotContents apply(Change change, SnapshotContents written) throws IOException {
         if (change.appendedTo.isEmpty()) {
             return written;
         }
         // A rival may have replaced the table since the input was checked.
-        columnsOf(change.table, change.appendedTo.get()).requireIn(new Columns("the appended files", written.schema()));
+        columnsOf(change.table, change.appendedTo.get())
+                .requireIn(new InputSchema("the appended files", written.schema()));
         return snapshots.read(change.appendedTo.get()).followedBy(written);
     }
 
-    private Columns columnsOf(String table, Snapshot snapshot) throws IOException {
-        return new Columns("the table " + table, snapshots.read(snapshot).schema());
+    private InputSchema columnsOf(String table, Snapshot snapshot) throws IOException {
+        return new InputSchema("the table " + table, snapshots.read(snapshot).schema());
     }
 
     /** @param base null before the first version */
-    private static Optional<Snapshot> appendedTo(Load load, String table, Hold base) {
+    private static Optional<Snapshot> appendedTo(LoadSpec load, String table, VersionPin base) {
         return Optional.ofNullable(base)
-                .filter(hold -> load.mode() == Load.Mode.APPEND)
+                .filter(hold -> load.mode() == LoadSpec.Mode.APPEND)
                 .map(hold -> hold.version().tables().get(table));
     }
 }

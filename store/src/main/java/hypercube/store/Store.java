@@ -2,15 +2,15 @@ package hypercube.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hypercube.store.disk.Disk;
+import hypercube.store.disk.StoreDisk;
 import hypercube.store.error.CodedException;
-import hypercube.store.table.Snapshots;
-import hypercube.store.version.Draft;
-import hypercube.store.version.History;
-import hypercube.store.version.Hold;
-import hypercube.store.version.Holds;
+import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.Leases;
-import hypercube.store.version.Version;
+import hypercube.store.version.LoadTransaction;
+import hypercube.store.version.LoadVersion;
+import hypercube.store.version.VersionHistory;
+import hypercube.store.version.VersionPin;
+import hypercube.store.version.VersionPins;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,25 +39,25 @@ public final class Store {
     private static final Logger LOG = LoggerFactory.getLogger(Store.class);
     private static final Map<Path, Store> OPEN = new ConcurrentHashMap<>();
 
-    private final Disk disk;
-    private final History history;
+    private final StoreDisk disk;
+    private final VersionHistory history;
     private final Leases leases;
-    private final Holds holds;
-    private final Snapshots snapshots;
-    private final Collector collector;
+    private final VersionPins holds;
+    private final SnapshotMetadata snapshots;
+    private final OrphanFileCollector collector;
 
-    Store(Disk disk, Duration leaseTerm) {
+    Store(StoreDisk disk, Duration leaseTerm) {
         this.disk = disk;
-        this.history = new History(disk);
+        this.history = new VersionHistory(disk);
         this.leases = new Leases(disk, leaseTerm);
-        this.holds = new Holds(history, leases);
-        this.snapshots = new Snapshots(disk);
-        this.collector = new Collector(disk, history, holds, snapshots);
+        this.holds = new VersionPins(history, leases);
+        this.snapshots = new SnapshotMetadata(disk);
+        this.collector = new OrphanFileCollector(disk, history, holds, snapshots);
     }
 
     /** The store at a path or URL. A process has one for each, so that all of its sessions share the caches. */
     public static Store at(String root, Configuration hadoop) {
-        Disk disk = Disk.at(root, hadoop);
+        StoreDisk disk = StoreDisk.at(root, hadoop);
         return OPEN.computeIfAbsent(
                 disk.root(),
                 path -> new Store(
@@ -68,9 +68,9 @@ public final class Store {
      * Publishes one version, and returns only once it is durable. After a failure nothing has changed, unless its code is
      * OUTCOME_UNKNOWN.
      */
-    public Version load(SparkSession spark, Load load) {
+    public LoadVersion load(SparkSession spark, LoadSpec load) {
         return onDisk(() -> {
-            if (Draft.fenceDead(disk, leases)) {
+            if (LoadTransaction.fenceDead(disk, leases)) {
                 collectIfPossible();
             }
             return new Loader(disk, history, leases, holds, snapshots).load(spark, load);
@@ -83,25 +83,25 @@ public final class Store {
     }
 
     /** The versions that can be read, oldest first. */
-    public List<Version> versions() {
+    public List<LoadVersion> versions() {
         return onDisk(history::readable);
     }
 
-    public Version version(long number) {
+    public LoadVersion version(long number) {
         return onDisk(() -> history.readable(number));
     }
 
     /** Empty before the first load. Never older than a load that was acknowledged before the call. */
-    public Optional<Version> latest() {
+    public Optional<LoadVersion> latest() {
         return onDisk(history::latestVersion);
     }
 
-    public Hold hold(long version) {
+    public VersionPin hold(long version) {
         return onDisk(() -> holds.hold(version));
     }
 
     /** Empty before the first load. */
-    public Optional<Hold> holdLatest() {
+    public Optional<VersionPin> holdLatest() {
         return onDisk(holds::holdLatest);
     }
 
@@ -121,20 +121,20 @@ public final class Store {
     }
 
     /** Expires the versions that are due and not held; deletes their files, and what crashed loads left. */
-    public Expiry expire(Retention retention) {
+    public ExpiryResult expire(RetentionPolicy retention) {
         return onDisk(() -> {
             List<Long> expired = new ArrayList<>();
             List<Long> held = new ArrayList<>();
-            for (Version version : retention.due(history.readable(), Instant.now())) {
+            for (LoadVersion version : retention.due(history.readable(), Instant.now())) {
                 (holds.tryExpire(version.number()) ? expired : held).add(version.number());
             }
-            Draft.fenceDead(disk, leases);
-            return new Expiry(expired, held, collector.collect());
+            LoadTransaction.fenceDead(disk, leases);
+            return new ExpiryResult(expired, held, collector.collect());
         });
     }
 
     /** What the versions' snapshots consist of. */
-    public Snapshots snapshots() {
+    public SnapshotMetadata snapshots() {
         return snapshots;
     }
 

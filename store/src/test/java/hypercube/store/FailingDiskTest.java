@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class FailingDiskTest {
     private static final Duration TERM = Duration.ofMinutes(5);
-    private static final Retention ONLY_THE_LATEST = new Retention(1, Duration.ZERO);
+    private static final RetentionPolicy ONLY_THE_LATEST = new RetentionPolicy(1, Duration.ZERO);
 
     private enum Mishap {
         /** The call has its effect, but its answer is lost. */
@@ -85,7 +85,7 @@ class FailingDiskTest {
             return proceed.call();
         };
         new Store(Interrupted.disk(it.disk(), record), TERM)
-                .load(it.spark(), request(Load.Mode.APPEND, "key", "t=" + row));
+                .load(it.spark(), request(LoadSpec.Mode.APPEND, "key", "t=" + row));
         return calls;
     }
 
@@ -109,7 +109,7 @@ class FailingDiskTest {
             }
             return answer;
         };
-        Load load = request(Load.Mode.APPEND, "key", "t=" + row);
+        LoadSpec load = request(LoadSpec.Mode.APPEND, "key", "t=" + row);
         String outcome = "acknowledged";
         try {
             new Store(Interrupted.disk(it.disk(), test), TERM).load(it.spark(), load);

@@ -6,11 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.catalog.OneVersionExtension;
 import hypercube.store.catalog.VersionCatalog;
-import hypercube.store.disk.Disk;
+import hypercube.store.disk.StoreDisk;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import hypercube.store.version.LoadVersion;
 import hypercube.store.version.Snapshot;
-import hypercube.store.version.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -33,7 +33,7 @@ import org.junit.jupiter.api.function.Executable;
 import scala.Option;
 
 /** A store, a session that queries it, and a folder for the files to load. */
-record Fixture(Path folder, Disk disk, Store store, SparkSession spark) {
+record Fixture(Path folder, StoreDisk disk, Store store, SparkSession spark) {
     static final SparkSession SPARK = SparkSession.builder()
             .master("local[2]")
             .config("spark.ui.enabled", false)
@@ -51,19 +51,19 @@ record Fixture(Path folder, Disk disk, Store store, SparkSession spark) {
         VersionCatalog.settings(root, VersionCatalog.class).forEach(spark.conf()::set);
         return new Fixture(
                 folder,
-                Disk.at(root, SPARK.sparkContext().hadoopConfiguration()),
+                StoreDisk.at(root, SPARK.sparkContext().hadoopConfiguration()),
                 VersionCatalog.of(spark).store(),
                 spark);
     }
 
     /** @param sources each TABLE=PATH */
-    static Load request(Load.Mode mode, String key, String... sources) {
-        return new Load(
+    static LoadSpec request(LoadSpec.Mode mode, String key, String... sources) {
+        return new LoadSpec(
                 mode,
                 Optional.ofNullable(key),
                 Arrays.stream(sources)
                         .map(source -> source.split("=", 2))
-                        .map(parts -> new Load.Source(parts[0], parts[1]))
+                        .map(parts -> new LoadSpec.Source(parts[0], parts[1]))
                         .toList());
     }
 
@@ -74,12 +74,12 @@ record Fixture(Path folder, Disk disk, Store store, SparkSession spark) {
         assertTrue(failure.reason().contains(words), failure::getMessage);
     }
 
-    Version replace(String... sources) {
-        return store.load(spark, request(Load.Mode.REPLACE, null, sources));
+    LoadVersion replace(String... sources) {
+        return store.load(spark, request(LoadSpec.Mode.REPLACE, null, sources));
     }
 
-    Version append(String... sources) {
-        return store.load(spark, request(Load.Mode.APPEND, null, sources));
+    LoadVersion append(String... sources) {
+        return store.load(spark, request(LoadSpec.Mode.APPEND, null, sources));
     }
 
     Path csv(String text) {
@@ -117,7 +117,7 @@ record Fixture(Path folder, Disk disk, Store store, SparkSession spark) {
     Set<String> dataFiles() {
         return store.onDisk(() -> {
             Set<String> files = new TreeSet<>();
-            for (Disk.Entry load : disk.list("data")) {
+            for (StoreDisk.Entry load : disk.list("data")) {
                 disk.list("data/" + load.name()).forEach(file -> files.add("data/" + load.name() + "/" + file.name()));
             }
             return files;
@@ -127,7 +127,7 @@ record Fixture(Path folder, Disk disk, Store store, SparkSession spark) {
     /** Checks that the store holds the files of its readable versions, and no others. */
     void assertTidy() throws IOException {
         Set<String> needed = new TreeSet<>();
-        for (Version version : store.versions()) {
+        for (LoadVersion version : store.versions()) {
             for (Snapshot snapshot : version.tables().values()) {
                 needed.addAll(store.snapshots().filesOf(snapshot));
             }
@@ -137,6 +137,6 @@ record Fixture(Path folder, Disk disk, Store store, SparkSession spark) {
     }
 
     List<Long> numbers() {
-        return store.versions().stream().map(Version::number).toList();
+        return store.versions().stream().map(LoadVersion::number).toList();
     }
 }

@@ -1,6 +1,6 @@
 package hypercube.store;
 
-import hypercube.store.disk.Disk;
+import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -12,9 +12,9 @@ interface Interrupted {
     /** @param call the operation and its arguments, such as {@code sync[versions]} */
     Object around(String call, Callable<Object> proceed) throws Exception;
 
-    static Disk disk(Disk real, Interrupted test) {
-        return (Disk) Proxy.newProxyInstance(
-                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (proxy, method, arguments) -> {
+    static StoreDisk disk(StoreDisk real, Interrupted test) {
+        return (StoreDisk) Proxy.newProxyInstance(
+                StoreDisk.class.getClassLoader(), new Class<?>[] {StoreDisk.class}, (proxy, method, arguments) -> {
                     Callable<Object> proceed = () -> {
                         try {
                             return method.invoke(real, arguments);

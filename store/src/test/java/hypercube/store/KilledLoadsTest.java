@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.catalog.VersionCatalog;
-import hypercube.store.version.Hold;
+import hypercube.store.version.VersionPin;
 import java.io.BufferedReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +40,7 @@ class KilledLoadsTest {
     private static final int THREADS = 3;
     private static final int LIVES = Integer.getInteger("lives", 1);
     private static final int LEASE_SECONDS = 5;
-    private static final Retention RETENTION = new Retention(2, Duration.ZERO);
+    private static final RetentionPolicy RETENTION = new RetentionPolicy(2, Duration.ZERO);
 
     private final Set<String> begun = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> acknowledged = new ConcurrentHashMap<>();
@@ -78,7 +78,7 @@ class KilledLoadsTest {
         }
         threads.shutdown();
         while (!threads.awaitTermination(100, TimeUnit.MILLISECONDS)) {
-            try (Hold hold = it.store().holdLatest().orElseThrow()) {
+            try (VersionPin hold = it.store().holdLatest().orElseThrow()) {
                 it.store().expire(RETENTION);
                 assertWhole(it, hold);
             }
@@ -97,7 +97,7 @@ class KilledLoadsTest {
             long version = load(it, key);
             assertEquals(acknowledged.computeIfAbsent(key, unknown -> version), version);
         }
-        try (Hold hold = it.store().holdLatest().orElseThrow()) {
+        try (VersionPin hold = it.store().holdLatest().orElseThrow()) {
             assertEquals(begun.size() + 1, hold.version().number());
             assertWhole(it, hold);
         }
@@ -110,7 +110,7 @@ class KilledLoadsTest {
     }
 
     /** Version N is N loads: the same N distinct rows in both tables. */
-    private static void assertWhole(Fixture it, Hold hold) {
+    private static void assertWhole(Fixture it, VersionPin hold) {
         List<String> rows = VersionCatalog.reading(hold, () -> it.rows("FROM a"));
         assertEquals(rows, VersionCatalog.reading(hold, () -> it.rows("FROM b")));
         assertEquals(hold.version().number(), rows.size());
@@ -145,7 +145,7 @@ class KilledLoadsTest {
     private static long load(Fixture it, String key) {
         Path row = it.csv("key\n" + key + "\n");
         return it.store()
-                .load(it.spark(), request(Load.Mode.APPEND, key, "a=" + row, "b=" + row))
+                .load(it.spark(), request(LoadSpec.Mode.APPEND, key, "a=" + row, "b=" + row))
                 .number();
     }
 

@@ -49,7 +49,7 @@ final class ScanBenchmark {
                 .master("local[" + Integer.getInteger("cores", 6) + "]")
                 .config("spark.ui.enabled", false)
                 .getOrCreate();
-        Generator.generate(spark, Long.getLong("rows", 20_000_000), 1, folder.toString());
+        ReferenceDataGenerator.generate(spark, Long.getLong("rows", 20_000_000), 1, folder.toString());
         String plain = folder + "/transfers";
         Fixture it = Fixture.in(folder);
         it.replace("warm_up=" + plain);

@@ -9,9 +9,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.error.ErrorCode;
-import hypercube.store.table.Contents;
-import hypercube.store.version.Hold;
-import hypercube.store.version.Version;
+import hypercube.store.table.SnapshotContents;
+import hypercube.store.version.LoadVersion;
+import hypercube.store.version.VersionPin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,7 +39,7 @@ class VersionsTest {
 
     @Test
     void appendsReplacesAndCarriesOver() {
-        Version appended = it.append("a=" + it.csv("X\n2\n"), "a=" + it.csv("x\n3\n"));
+        LoadVersion appended = it.append("a=" + it.csv("X\n2\n"), "a=" + it.csv("x\n3\n"));
         it.replace("b=" + it.csv("y\nnew\n"));
         assertEquals(3, appended.tables().get("a").rows());
         assertEquals(List.of(1L, 2L, 3L), it.numbers());
@@ -52,8 +52,9 @@ class VersionsTest {
 
     @Test
     void aRepeatedKeyReturnsTheFirstVersionWithoutLookingAtTheFiles() {
-        Version first = it.store().load(it.spark(), request(Load.Mode.APPEND, "day 1", "a=" + it.csv("x\n2\n")));
-        assertEquals(first, it.store().load(it.spark(), request(Load.Mode.APPEND, "day 1", "a=gone.csv")));
+        LoadVersion first =
+                it.store().load(it.spark(), request(LoadSpec.Mode.APPEND, "day 1", "a=" + it.csv("x\n2\n")));
+        assertEquals(first, it.store().load(it.spark(), request(LoadSpec.Mode.APPEND, "day 1", "a=gone.csv")));
         assertEquals(List.of(1L, 2L), it.numbers());
     }
 
@@ -67,7 +68,7 @@ class VersionsTest {
                 early.crossJoin(it.spark().table("b")).collectAsList().toString());
         assertEquals(List.of("[2,2]"), it.rows("SELECT (SELECT max(x) FROM early), x FROM a"));
         assertEquals(2, VersionCatalog.of(it.spark()).lastRead().orElseThrow());
-        try (Hold first = it.store().hold(1)) {
+        try (VersionPin first = it.store().hold(1)) {
             assertEquals(List.of("[1,1]"), VersionCatalog.reading(first, () -> it.rows("SELECT * FROM a, b")));
         }
         it.replace("a=" + it.csv("x\ntext\n"));
@@ -96,8 +97,8 @@ class VersionsTest {
             return proceed.call();
         };
         Store gateway = new Store(Interrupted.disk(it.disk(), record), Duration.ofMinutes(5));
-        try (Hold first = gateway.hold(1)) {
-            Contents contents =
+        try (VersionPin first = gateway.hold(1)) {
+            SnapshotContents contents =
                     gateway.snapshots().read(first.version().tables().get("a"));
             calls.clear();
             gateway.hold(1).close();

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * <p>Most lanes take the longest query first, so that the night does not end waiting on one. A third of them are an
  * express line for quick queries, which would otherwise all wait until the end. In both lines the analysts take turns.
  *
- * <p>How long a query takes is learnt as the night goes, from others of its {@link Shape}. A shape that has never run
+ * <p>How long a query takes is learnt as the night goes, from others of its {@link QueryTemplate}. A shape that has never run
  * might be the longest of all, so it is tried at once.
  *
  * <p>Where queries of one shape share a round, the first runs it and the others would only wait. So every shape's
@@ -61,7 +61,7 @@ final class Agenda {
     }
 
     private static final class Item {
-        final Task task;
+        final PendingQuery task;
         final Experience shape;
         /** How many turns the analyst has had in each line; shared by all of the analyst's items. */
         final Map<Line, Integer> turns;
@@ -69,29 +69,29 @@ final class Agenda {
         Line line;
         Instant start;
 
-        Item(Task task, Experience shape, Map<Line, Integer> turns) {
+        Item(PendingQuery task, Experience shape, Map<Line, Integer> turns) {
             this.task = task;
             this.shape = shape;
             this.turns = turns;
         }
     }
 
-    Agenda(List<Task> tasks, int lanes, Rounds rounds, InstantSource clock) {
+    Agenda(List<PendingQuery> tasks, int lanes, Rounds rounds, InstantSource clock) {
         this.lanes = lanes;
         this.rounds = rounds;
         this.clock = clock;
-        var shapes = new HashMap<Shape, Experience>();
+        var shapes = new HashMap<QueryTemplate, Experience>();
         var turns = new HashMap<String, Map<Line, Integer>>();
-        for (Task task : tasks) {
+        for (PendingQuery task : tasks) {
             waiting.add(new Item(
                     task,
-                    shapes.computeIfAbsent(Shape.of(task.sql()), shape -> new Experience()),
+                    shapes.computeIfAbsent(QueryTemplate.of(task.sql()), shape -> new Experience()),
                     turns.computeIfAbsent(task.analyst(), analyst -> new HashMap<>())));
         }
     }
 
     /** Empty if nothing is left for a lane of that session. */
-    synchronized Optional<Task> start(int session) {
+    synchronized Optional<PendingQuery> start(int session) {
         var now = clock.instant();
         var ready = ready(session);
         return quickest(ready)
@@ -99,7 +99,7 @@ final class Agenda {
                 .or(() -> longest(ready, now).map(item -> begin(item, Line.LONGEST_FIRST, session, now)));
     }
 
-    synchronized void finish(Task task) {
+    synchronized void finish(PendingQuery task) {
         var item = running.remove(task.name());
         double took = secondsBetween(item.start, clock.instant());
         item.shape.add(took);
@@ -163,7 +163,7 @@ final class Agenda {
         return Comparator.comparingInt(item -> item.turns.getOrDefault(line, 0));
     }
 
-    private Task begin(Item item, Line line, int session, Instant now) {
+    private PendingQuery begin(Item item, Line line, int session, Instant now) {
         waiting.remove(item);
         running.put(item.task.name(), item);
         item.line = line;

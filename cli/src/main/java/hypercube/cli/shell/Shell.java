@@ -1,8 +1,8 @@
 package hypercube.cli.shell;
 
-import hypercube.cli.client.Gateways;
-import hypercube.cli.terminal.Progress;
-import hypercube.gateway.Failure;
+import hypercube.cli.client.FailoverSession;
+import hypercube.cli.terminal.ProgressLine;
+import hypercube.gateway.CodedFailure;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,14 +17,15 @@ import org.jline.reader.impl.DefaultParser;
 import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 
-/** Reads statements from a person or from a script, and hands them to a {@link Conversation}. */
-public record Shell(Conversation conversation, Gateways gateways, Progress progress) {
+/** Reads statements from a person or from a script, and hands them to a {@link ShellInterpreter}. */
+public record Shell(ShellInterpreter conversation, FailoverSession gateways, ProgressLine progress) {
     private static final Path HISTORY = Path.of(System.getProperty("user.home"), ".hypercube_history");
 
     /** A failure ends the script, with that failure's exit code. */
     public void follow(BufferedReader script) throws IOException {
         var text = new StringBuilder();
-        for (String line; (line = script.readLine()) != null && !(text.isEmpty() && Conversation.isFarewell(line)); ) {
+        for (String line;
+                (line = script.readLine()) != null && !(text.isEmpty() && ShellInterpreter.isFarewell(line)); ) {
             if (isWhole(text.append(line).append('\n').toString())) {
                 conversation.hear(text.toString());
                 text.setLength(0);
@@ -37,7 +38,7 @@ public record Shell(Conversation conversation, Gateways gateways, Progress progr
     public void talk() throws IOException {
         try (var terminal = TerminalBuilder.builder().system(true).build()) {
             terminal.handle(Terminal.Signal.INT, signal -> conversation.cancel());
-            var names = new Names(Map.of());
+            var names = new NameCompleter(Map.of());
             var reader = LineReaderBuilder.builder()
                     .terminal(terminal)
                     .parser(new UntilSemicolon())
@@ -60,7 +61,7 @@ public record Shell(Conversation conversation, Gateways gateways, Progress progr
     private boolean answer(LineReader reader) {
         try {
             String text = reader.readLine("hypercube> ");
-            if (Conversation.isFarewell(text)) {
+            if (ShellInterpreter.isFarewell(text)) {
                 return false;
             }
             conversation.hear(text);
@@ -69,15 +70,15 @@ public record Shell(Conversation conversation, Gateways gateways, Progress progr
         } catch (UserInterruptException controlC) {
             // Drops the line that was being typed.
         } catch (RuntimeException failed) {
-            progress.note(Failure.of(failed).message());
+            progress.note(CodedFailure.of(failed).message());
         }
         return true;
     }
 
     private static boolean isWhole(String text) {
-        return Conversation.isCommand(text)
-                || Conversation.isFarewell(text)
-                || Statements.in(text).rest().isEmpty();
+        return ShellInterpreter.isCommand(text)
+                || ShellInterpreter.isFarewell(text)
+                || StatementSplitter.in(text).rest().isEmpty();
     }
 
     /** Makes Enter begin a new line of the same statement, until that has its semicolon. */

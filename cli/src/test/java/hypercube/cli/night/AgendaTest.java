@@ -91,14 +91,14 @@ class AgendaTest {
     @Test
     void constantsAndLayoutAreNoPartOfAShapeButAliasesAre() {
         assertEquals(
-                Shape.of("SELECT t1.a FROM t t1 WHERE b > 0.5 AND c = 'x'"),
-                Shape.of("-- Mine.\nselect t1.a from t t1\nwhere b > 70 and c = 'y'"));
-        assertTrue(!Shape.of("SELECT t1.a").equals(Shape.of("SELECT t2.a")));
+                QueryTemplate.of("SELECT t1.a FROM t t1 WHERE b > 0.5 AND c = 'x'"),
+                QueryTemplate.of("-- Mine.\nselect t1.a from t t1\nwhere b > 70 and c = 'y'"));
+        assertTrue(!QueryTemplate.of("SELECT t1.a").equals(QueryTemplate.of("SELECT t2.a")));
     }
 
     /** Each is "analyst/text". */
     private Agenda agendaOf(int lanes, String... queries) {
-        var tasks = Arrays.stream(queries).map(name -> new Task(name, name.split("/")[0], name.split("/")[1]));
+        var tasks = Arrays.stream(queries).map(name -> new PendingQuery(name, name.split("/")[0], name.split("/")[1]));
         return new Agenda(tasks.toList(), lanes, rounds, () -> now);
     }
 

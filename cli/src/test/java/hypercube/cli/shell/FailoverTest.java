@@ -4,13 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.cli.client.FailoverSession;
 import hypercube.cli.client.GatewayUrl;
-import hypercube.cli.client.Gateways;
-import hypercube.cli.client.Watcher;
-import hypercube.cli.terminal.Progress;
-import hypercube.cli.terminal.Table;
-import hypercube.gateway.Failure;
-import hypercube.gateway.server.Gateway;
+import hypercube.cli.client.ProgressWatcher;
+import hypercube.cli.terminal.ProgressLine;
+import hypercube.cli.terminal.ResultTable;
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.server.GatewayServer;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class FailoverTest {
     private static final String VALUES = "SELECT rows, drawn, moment, nested, text";
-    private static final List<Gateways> OPENED = new ArrayList<>();
+    private static final List<FailoverSession> OPENED = new ArrayList<>();
 
     private static Path folder;
     private static int port;
@@ -51,15 +51,19 @@ class FailoverTest {
 
     /** A shell, and what it printed last. */
     private static final class Client {
-        private final Conversation conversation;
+        private final ShellInterpreter conversation;
         private String printed;
 
         Client(String statements) {
-            var progress = new Progress(System.err, Progress.Screen.PLAIN);
-            var gateways = Gateways.remote(GatewayUrl.parseAll("sc://127.0.0.1:" + port), progress);
+            var progress = new ProgressLine(System.err, ProgressLine.Screen.PLAIN);
+            var gateways = FailoverSession.remote(GatewayUrl.parseAll("sc://127.0.0.1:" + port), progress);
             OPENED.add(gateways);
-            conversation = new Conversation(
-                    gateways, new Watcher(progress), progress, Table.Format.CSV, (table, text) -> printed = text);
+            conversation = new ShellInterpreter(
+                    gateways,
+                    new ProgressWatcher(progress),
+                    progress,
+                    ResultTable.OutputFormat.CSV,
+                    (table, text) -> printed = text);
             ask(statements);
         }
 
@@ -116,7 +120,7 @@ class FailoverTest {
 
     @AfterAll
     static void stop() throws InterruptedException {
-        OPENED.forEach(Gateways::close);
+        OPENED.forEach(FailoverSession::close);
         gateway.destroyForcibly().waitFor();
     }
 
@@ -158,12 +162,12 @@ class FailoverTest {
     void aCallThatLosesItsGatewayMayHaveTakenEffect() {
         assertEquals(
                 ErrorCode.OUTCOME_UNKNOWN,
-                Failure.of(assertThrows(RuntimeException.class, interrupted::join))
+                CodedFailure.of(assertThrows(RuntimeException.class, interrupted::join))
                         .code());
     }
 
-    private static Failure failureOf(Client client, String sql) {
-        return Failure.of(assertThrows(RuntimeException.class, () -> client.ask(sql)));
+    private static CodedFailure failureOf(Client client, String sql) {
+        return CodedFailure.of(assertThrows(RuntimeException.class, () -> client.ask(sql)));
     }
 
     private static String load(String table, String csv, boolean append) throws IOException {
@@ -185,7 +189,7 @@ class FailoverTest {
                         Path.of(System.getProperty("java.home"), "bin/java").toString(),
                         "@../jvm.options",
                         "-Xmx2g",
-                        Gateway.class.getName(),
+                        GatewayServer.class.getName(),
                         settings.toString())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile());

@@ -1,9 +1,9 @@
 package hypercube.cluster.config;
 
-import hypercube.cluster.layout.Layout;
-import hypercube.cluster.layout.Machine;
-import hypercube.cluster.layout.Port;
-import hypercube.cluster.layout.Role;
+import hypercube.cluster.spec.ClusterSpec;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
+import hypercube.cluster.spec.Port;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
@@ -15,18 +15,18 @@ public final class HdfsSettings {
 
     public static final String URL = "hdfs://" + SERVICE;
 
-    private final Site site;
-    private final Layout layout;
+    private final NodeContext site;
+    private final ClusterSpec layout;
     private final Duration patience;
-    private final Settings settings = new Settings();
+    private final DaemonSettings settings = new DaemonSettings();
 
-    private HdfsSettings(Site site) {
+    private HdfsSettings(NodeContext site) {
         this.site = site;
         this.layout = site.layout();
         this.patience = layout.patience();
     }
 
-    static Settings of(Site site) {
+    static DaemonSettings of(NodeContext site) {
         var hdfs = new HdfsSettings(site);
         hdfs.nameTheLeaders();
         hdfs.placeThisMachine();
@@ -38,18 +38,18 @@ public final class HdfsSettings {
     }
 
     /** For a client that would rather ask again itself than wait. */
-    public static Configuration impatientClient(Site site) {
+    public static Configuration impatientClient(NodeContext site) {
         return of(site).set(
                         "dfs.client.failover.max.attempts",
-                        site.layout().with(Role.NAMENODE).size())
+                        site.layout().with(DaemonRole.NAMENODE).size())
                 .set("dfs.client.failover.sleep.base.millis", 1)
                 .set("dfs.client.retry.max.attempts", 1)
                 .addTo(new Configuration());
     }
 
     private void nameTheLeaders() {
-        var namenodes = layout.with(Role.NAMENODE);
-        var journals = layout.endpoints(Role.JOURNAL, Port.JOURNAL).replace(',', ';');
+        var namenodes = layout.with(DaemonRole.NAMENODE);
+        var journals = layout.endpoints(DaemonRole.JOURNAL, Port.JOURNAL).replace(',', ';');
         settings.set("fs.defaultFS", URL)
                 .set("dfs.nameservices", SERVICE)
                 .set(
@@ -60,7 +60,7 @@ public final class HdfsSettings {
                         "dfs.client.failover.proxy.provider." + SERVICE,
                         "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider")
                 .set("dfs.ha.automatic-failover.enabled", true)
-                .set("ha.zookeeper.quorum", layout.endpoints(Role.ZOOKEEPER, Port.ZOOKEEPER))
+                .set("ha.zookeeper.quorum", layout.endpoints(DaemonRole.ZOOKEEPER, Port.ZOOKEEPER))
                 // The journals' epochs already shut a deposed NameNode out.
                 .set("dfs.ha.fencing.methods", "shell(true)");
         for (var namenode : namenodes) {
@@ -71,28 +71,28 @@ public final class HdfsSettings {
     }
 
     private String id(Machine namenode) {
-        return "nn" + layout.with(Role.NAMENODE).indexOf(namenode);
+        return "nn" + layout.with(DaemonRole.NAMENODE).indexOf(namenode);
     }
 
     private void placeThisMachine() {
         var folders = site.folders();
         settings.set("hadoop.tmp.dir", folders.scratch().resolve("tmp"))
                 .set("hadoop.rpc.socket.factory.class.default", OwnAddressSockets.class.getName())
-                .set("dfs.journalnode.edits.dir", folders.of(Role.JOURNAL))
+                .set("dfs.journalnode.edits.dir", folders.of(DaemonRole.JOURNAL))
                 .set("dfs.journalnode.rpc-address", site.endpoint(Port.JOURNAL))
                 .set("dfs.journalnode.http-address", site.endpoint(Port.JOURNAL_WEB))
                 .set("dfs.journalnode.http-bind-host", site.machine().address())
-                .set("dfs.namenode.name.dir", folders.of(Role.NAMENODE).toUri())
+                .set("dfs.namenode.name.dir", folders.of(DaemonRole.NAMENODE).toUri())
                 .set("dfs.namenode.handler.count", 10 + layout.machines().size() / 10)
                 .set("dfs.namenode.datanode.registration.ip-hostname-check", false)
                 .set("dfs.ha.zkfc.port", layout.port(Port.FAILOVER))
-                .set("dfs.datanode.data.dir", folders.of(Role.DATANODE).toUri())
+                .set("dfs.datanode.data.dir", folders.of(DaemonRole.DATANODE).toUri())
                 .set("dfs.datanode.hostname", site.machine().address())
                 .set("dfs.datanode.address", site.endpoint(Port.DATANODE))
                 .set("dfs.datanode.ipc.address", site.endpoint(Port.DATANODE_CONTROL))
                 .set("dfs.datanode.http.address", site.endpoint(Port.DATANODE_WEB))
                 .set("ipc.server.listen.queue.size", 4096);
-        if (layout.with(Role.NAMENODE).contains(site.machine())) {
+        if (layout.with(DaemonRole.NAMENODE).contains(site.machine())) {
             settings.set("dfs.nameservice.id", SERVICE).set("dfs.ha.namenode.id", id(site.machine()));
         }
     }

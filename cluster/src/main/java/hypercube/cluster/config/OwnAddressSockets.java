@@ -1,6 +1,6 @@
 package hypercube.cluster.config;
 
-import hypercube.gateway.pulse.Witness;
+import hypercube.gateway.heartbeat.HostProbe;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,7 +18,7 @@ import org.apache.hadoop.conf.Configuration;
  * <p>A NameNode knows a DataNode by the address that its calls come from. Left to the kernel, that is 127.0.0.1 for all
  * machines of a local cluster, and perhaps the wrong interface on a real machine that has several.
  *
- * <p>Every connection of HDFS's begins here, so this is also where {@link Connections} learns of them.
+ * <p>Every connection of HDFS's begins here, so this is also where {@link HdfsConnectionMonitor} learns of them.
  */
 public final class OwnAddressSockets extends SocketFactory implements Configurable {
     static final String ADDRESS_PROPERTY = "hypercube.address";
@@ -28,7 +28,7 @@ public final class OwnAddressSockets extends SocketFactory implements Configurab
     static final String WITNESS_PORT = "hypercube.witness.port";
     static final String WITNESS_MILLIS = "hypercube.witness.millis";
 
-    private static Connections connections;
+    private static HdfsConnectionMonitor connections;
 
     private Configuration conf;
 
@@ -42,13 +42,13 @@ public final class OwnAddressSockets extends SocketFactory implements Configurab
         return conf;
     }
 
-    private static synchronized Connections connections(Configuration conf) {
+    private static synchronized HdfsConnectionMonitor connections(Configuration conf) {
         if (connections == null) {
             var timeout = Duration.ofMillis(conf.getLong(WITNESS_MILLIS, 0));
             var intervals = Map.of(
                     conf.getInt(DATANODE_PORT, 0), timeout.dividedBy(5),
                     conf.getInt(NAMENODE_PORT, 0), Duration.ofMillis(conf.getLong(NAMENODE_MILLIS, 0)));
-            connections = new Connections(intervals, new Witness(conf.getInt(WITNESS_PORT, 0), timeout));
+            connections = new HdfsConnectionMonitor(intervals, new HostProbe(conf.getInt(WITNESS_PORT, 0), timeout));
         }
         return connections;
     }

@@ -2,10 +2,10 @@ package hypercube.cluster.config;
 
 import static java.util.stream.Collectors.joining;
 
-import hypercube.cluster.layout.Machine;
-import hypercube.cluster.layout.Port;
-import hypercube.cluster.layout.Role;
-import hypercube.cluster.report.Peers;
+import hypercube.cluster.report.NodeStatusClient;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
+import hypercube.cluster.spec.Port;
 
 /** Spark's masters and workers, and the gateways that drive them. */
 public final class SparkSettings {
@@ -15,8 +15,8 @@ public final class SparkSettings {
 
     private SparkSettings() {}
 
-    public static String masterUrl(Site site) {
-        return "spark://" + site.layout().endpoints(Role.MASTER, Port.MASTER);
+    public static String masterUrl(NodeContext site) {
+        return "spark://" + site.layout().endpoints(DaemonRole.MASTER, Port.MASTER);
     }
 
     /** The name by which a master knows the gateway on that machine. */
@@ -24,7 +24,7 @@ public final class SparkSettings {
         return "hypercube-" + gateway.name();
     }
 
-    static Settings daemons(Site site) {
+    static DaemonSettings daemons(NodeContext site) {
         var layout = site.layout();
         var settings = common(site)
                 .set("spark.deploy.recoveryMode", "ZOOKEEPER")
@@ -47,7 +47,7 @@ public final class SparkSettings {
         return settings.setAll(layout.sparkSettings());
     }
 
-    static Settings gateway(Site site) {
+    static DaemonSettings gateway(NodeContext site) {
         var layout = site.layout();
         var machine = site.machine();
         var patience = layout.patience();
@@ -85,27 +85,27 @@ public final class SparkSettings {
                 .set("spark.hypercube.gateway.host", machine.address())
                 .set("spark.hypercube.gateway.port", layout.port(Port.GATEWAY))
                 .set("spark.hypercube.gateway.httpPort", layout.port(Port.GATEWAY_WEB))
-                .set("spark.hypercube.gateway.peers", layout.endpoints(Role.GATEWAY, Port.GATEWAY_WEB))
+                .set("spark.hypercube.gateway.peers", layout.endpoints(DaemonRole.GATEWAY, Port.GATEWAY_WEB))
                 .set(
                         "spark.hypercube.gateway.machines",
-                        layout.with(Role.WORKER).size())
+                        layout.with(DaemonRole.WORKER).size())
                 .set(
                         "spark.hypercube.gateway.auditFile",
-                        site.folders().of(Role.GATEWAY).resolve("audit.jsonl"))
+                        site.folders().of(DaemonRole.GATEWAY).resolve("audit.jsonl"))
                 .set(
                         "spark.hypercube.gateway.callersFolder",
-                        site.folders().of(Role.GATEWAY).resolve("callers"))
+                        site.folders().of(DaemonRole.GATEWAY).resolve("callers"))
                 .set(
                         "spark.hypercube.gateway.dumpFolder",
-                        site.folders().log(Role.GATEWAY).getParent())
+                        site.folders().log(DaemonRole.GATEWAY).getParent())
                 .time("spark.hypercube.gateway.stallTimeout", patience.multipliedBy(12))
                 .set("spark.hypercube.gateway.quarantineFolder", site.folders().quarantine())
                 .set(
                         "spark.hypercube.gateway.supervisors",
-                        site.others(Role.GATEWAY).stream()
+                        site.others(DaemonRole.GATEWAY).stream()
                                 .map(other -> layout.endpoint(other, Port.NODE))
                                 .collect(joining(",")))
-                .set("spark.hypercube.gateway.supervisorPassword", Peers.password(layout))
+                .set("spark.hypercube.gateway.supervisorPassword", NodeStatusClient.password(layout))
                 .set("spark.hypercube.gateway.secure", layout.secrets().isPresent());
         layout.secrets()
                 .ifPresent(secrets -> settings.set("spark.hypercube.gateway.tls.certificate", secrets.certificate())
@@ -118,14 +118,14 @@ public final class SparkSettings {
      * A master gives up the lead as soon as it loses its ZooKeeper, and at its start waits 20 s for a silent one. So it
      * uses only the one on its own machine, whose fate it shares anyway.
      */
-    private static String zooKeeper(Site site) {
-        return site.layout().with(Role.ZOOKEEPER).contains(site.machine())
+    private static String zooKeeper(NodeContext site) {
+        return site.layout().with(DaemonRole.ZOOKEEPER).contains(site.machine())
                 ? site.endpoint(Port.ZOOKEEPER)
-                : site.layout().endpoints(Role.ZOOKEEPER, Port.ZOOKEEPER);
+                : site.layout().endpoints(DaemonRole.ZOOKEEPER, Port.ZOOKEEPER);
     }
 
-    private static Settings common(Site site) {
-        var settings = new Settings().set("spark.port.maxRetries", 3).set("spark.rpc.io.backLog", 4096);
+    private static DaemonSettings common(NodeContext site) {
+        var settings = new DaemonSettings().set("spark.port.maxRetries", 3).set("spark.rpc.io.backLog", 4096);
         site.layout()
                 .secrets()
                 .ifPresent(secrets -> settings.set("spark.authenticate", true)

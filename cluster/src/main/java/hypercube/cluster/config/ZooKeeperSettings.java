@@ -1,10 +1,10 @@
 package hypercube.cluster.config;
 
-import hypercube.cluster.layout.Layout;
-import hypercube.cluster.layout.Machine;
-import hypercube.cluster.layout.Port;
-import hypercube.cluster.layout.Role;
-import hypercube.cluster.layout.Secrets;
+import hypercube.cluster.spec.ClusterSpec;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
+import hypercube.cluster.spec.Port;
+import hypercube.cluster.spec.SecretsFolder;
 
 /** ZooKeeper, which holds only who leads and which workers a master knows: nothing that cannot be made again. */
 public final class ZooKeeperSettings {
@@ -13,12 +13,13 @@ public final class ZooKeeperSettings {
     private ZooKeeperSettings() {}
 
     /** The number by which the ensemble knows a member. The highest wins a tie, and is not the first gateway's. */
-    public static int id(Layout layout, Machine member) {
-        return layout.with(Role.ZOOKEEPER).size() - layout.with(Role.ZOOKEEPER).indexOf(member);
+    public static int id(ClusterSpec layout, Machine member) {
+        return layout.with(DaemonRole.ZOOKEEPER).size()
+                - layout.with(DaemonRole.ZOOKEEPER).indexOf(member);
     }
 
     /** The logins, in JAAS's syntax, by which members know each other and their clients. */
-    static String logins(Secrets secrets) {
+    static String logins(SecretsFolder secrets) {
         return """
                 Server { %1$s user_hypercube="%2$s"; };
                 Client { %1$s username="hypercube" password="%2$s"; };
@@ -28,10 +29,10 @@ public final class ZooKeeperSettings {
                         "org.apache.zookeeper.server.auth.DigestLoginModule required", secrets.password("zookeeper"));
     }
 
-    static Settings of(Site site) {
+    static DaemonSettings of(NodeContext site) {
         var layout = site.layout();
-        var settings = new Settings()
-                .set("dataDir", site.folders().of(Role.ZOOKEEPER))
+        var settings = new DaemonSettings()
+                .set("dataDir", site.folders().of(DaemonRole.ZOOKEEPER))
                 .set("clientPortAddress", site.machine().address())
                 .set("clientPort", layout.port(Port.ZOOKEEPER))
                 .millis("tickTime", layout.patience().dividedBy(TICKS_OF_PATIENCE))
@@ -55,7 +56,7 @@ public final class ZooKeeperSettings {
                     .set("quorum.auth.serverRequireSasl", true);
         }
 
-        for (var member : layout.with(Role.ZOOKEEPER)) {
+        for (var member : layout.with(DaemonRole.ZOOKEEPER)) {
             settings.set(
                     "server." + id(layout, member),
                     layout.endpoint(member, Port.ZOOKEEPER_PEER) + ":" + layout.port(Port.ZOOKEEPER_ELECTION));

@@ -1,20 +1,20 @@
 package hypercube.cluster.daemon;
 
-import hypercube.cluster.layout.Role;
 import hypercube.cluster.report.CrashLoop;
+import hypercube.cluster.spec.DaemonRole;
 import java.time.Duration;
 import java.util.Optional;
 
 /** Counts the deaths of one role's processes, and forgets them once a process has served for long enough. */
 public final class CrashLoopDetector {
-    private final Role role;
+    private final DaemonRole role;
     private final int fewestDeaths;
     private final Duration stable;
     private Duration served = Duration.ZERO;
     private int deaths;
     private String cause = "";
 
-    public CrashLoopDetector(Role role, int fewestDeaths, Duration stable) {
+    public CrashLoopDetector(DaemonRole role, int fewestDeaths, Duration stable) {
         this.role = role;
         this.fewestDeaths = fewestDeaths;
         this.stable = stable;

@@ -1,6 +1,6 @@
 package hypercube.cluster.daemon;
 
-import hypercube.gateway.ExitCode;
+import hypercube.gateway.GatewayExitCode;
 import hypercube.gateway.quarantine.QuarantineEntry;
 import hypercube.gateway.quarantine.QuarantineFolder;
 import java.io.IOException;
@@ -82,7 +82,7 @@ final class CrashRecorder {
 
     private void judgeIfEnded() {
         if (process != null && !process.isAlive()) {
-            ExitCode.crash(process.exitValue())
+            GatewayExitCode.crash(process.exitValue())
                     .or(() -> Optional.of(OVERWHELMED).filter(any -> isOverwhelmed()))
                     .ifPresent(this::record);
             process = null;

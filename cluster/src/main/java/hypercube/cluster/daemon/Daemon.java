@@ -1,8 +1,8 @@
 package hypercube.cluster.daemon;
 
 import hypercube.cluster.report.CrashLoop;
-import hypercube.cluster.report.Health;
-import hypercube.cluster.report.Replica;
+import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.ReplicaPosition;
 import java.io.IOException;
 import java.util.Optional;
 
@@ -12,15 +12,15 @@ public interface Daemon {
      * Makes the disk fit to start from, and returns the process to start. It is called before every start, and assumes
      * nothing about the disk: it may be empty, or older than it was.
      *
-     * @throws NotYet if the daemon must wait for others
+     * @throws NotReadyException if the daemon must wait for others
      */
-    ProcessBuilder prepare() throws NotYet, IOException, InterruptedException;
+    ProcessBuilder prepare() throws NotReadyException, IOException, InterruptedException;
 
     /** Hears of the process that has been started from what {@link #prepare} returned. */
     default void started(Process process) {}
 
     /** @throws IOException if the running daemon does not answer, or is of no use until it is restarted */
-    Health examine() throws IOException;
+    DaemonHealth examine() throws IOException;
 
     /** Present if the daemon runs, but the processes that it starts keep dying. Any thread may ask. */
     default Optional<CrashLoop> crashLoopOfChildren() {
@@ -31,7 +31,7 @@ public interface Daemon {
     default void found() {}
 
     /** What its disk holds of the cluster's memory, if it is one of the daemons that keep it. */
-    default Optional<Replica> replica() throws IOException {
+    default Optional<ReplicaPosition> replica() throws IOException {
         return Optional.empty();
     }
 }

@@ -1,12 +1,12 @@
 package hypercube.cluster.daemon;
 
-import hypercube.cluster.config.Launch;
-import hypercube.cluster.config.Site;
-import hypercube.cluster.layout.Port;
-import hypercube.cluster.layout.Role;
-import hypercube.cluster.report.Health;
-import hypercube.cluster.report.Http;
-import hypercube.cluster.report.Peers;
+import hypercube.cluster.config.JvmCommand;
+import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.HttpRequests;
+import hypercube.cluster.report.NodeStatusClient;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Port;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -20,38 +20,40 @@ public final class DataNodeDaemon implements Daemon {
     /** By then the NameNode has its report, and the NameNode's supervisor has seen what is missing from it. */
     private static final Duration SETTLING = Duration.ofSeconds(3);
 
-    private final Site site;
-    private final Peers peers;
+    private final NodeContext site;
+    private final NodeStatusClient peers;
     private OptionalLong heardSinceNanos = OptionalLong.empty();
 
-    public DataNodeDaemon(Site site, Peers peers) {
+    public DataNodeDaemon(NodeContext site, NodeStatusClient peers) {
         this.site = site;
         this.peers = peers;
     }
 
     @Override
-    public ProcessBuilder prepare() throws NotYet, IOException {
-        NotYet.unless(
-                peers.count(Role.NAMENODE, health -> health.state() != Health.State.WAITING) > 0, "no NameNode runs");
+    public ProcessBuilder prepare() throws NotReadyException, IOException {
+        NotReadyException.unless(
+                peers.count(DaemonRole.NAMENODE, health -> health.state() != DaemonHealth.State.WAITING) > 0,
+                "no NameNode runs");
         heardSinceNanos = OptionalLong.empty();
-        Files.createDirectories(site.folders().of(Role.DATANODE));
-        return new Launch(site, Role.DATANODE).of("org.apache.hadoop.hdfs.server.datanode.DataNode");
+        Files.createDirectories(site.folders().of(DaemonRole.DATANODE));
+        return new JvmCommand(site, DaemonRole.DATANODE).of("org.apache.hadoop.hdfs.server.datanode.DataNode");
     }
 
     @Override
-    public Health examine() throws IOException {
-        var namenodes = new Beans(site, Port.DATANODE_WEB).read("DataNode", "DataNodeInfo", "BPServiceActorInfo");
+    public DaemonHealth examine() throws IOException {
+        var namenodes =
+                new HdfsJmxClient(site, Port.DATANODE_WEB).read("DataNode", "DataNodeInfo", "BPServiceActorInfo");
         boolean heard = false;
-        for (var namenode : Http.JSON.readTree(namenodes)) {
+        for (var namenode : HttpRequests.JSON.readTree(namenodes)) {
             heard |= namenode.path("ActorState").asText().equals("RUNNING")
                     && namenode.path("NamenodeHaState").asText().equals("active");
         }
         if (!heard) {
-            return Health.of(Health.State.JOINING, "it has not reached the leading NameNode");
+            return DaemonHealth.of(DaemonHealth.State.JOINING, "it has not reached the leading NameNode");
         }
         heardSinceNanos = OptionalLong.of(heardSinceNanos.orElseGet(System::nanoTime));
         return System.nanoTime() - heardSinceNanos.getAsLong() < SETTLING.toNanos()
-                ? Health.of(Health.State.MENDING, "reporting its blocks")
-                : Health.UP;
+                ? DaemonHealth.of(DaemonHealth.State.MENDING, "reporting its blocks")
+                : DaemonHealth.UP;
     }
 }

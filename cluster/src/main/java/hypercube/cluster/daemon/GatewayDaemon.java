@@ -1,15 +1,15 @@
 package hypercube.cluster.daemon;
 
-import hypercube.cluster.config.ConfigFolder;
-import hypercube.cluster.config.Launch;
-import hypercube.cluster.config.Site;
-import hypercube.cluster.layout.Layout;
-import hypercube.cluster.layout.Machine;
-import hypercube.cluster.layout.Port;
-import hypercube.cluster.layout.Role;
-import hypercube.cluster.report.Health;
-import hypercube.cluster.report.Http;
-import hypercube.cluster.report.Peers;
+import hypercube.cluster.config.DaemonConfigFolder;
+import hypercube.cluster.config.JvmCommand;
+import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.HttpRequests;
+import hypercube.cluster.report.NodeStatusClient;
+import hypercube.cluster.spec.ClusterSpec;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
+import hypercube.cluster.spec.Port;
 import hypercube.gateway.quarantine.QuarantineEntry;
 import hypercube.gateway.quarantine.QuarantineFolder;
 import java.io.IOException;
@@ -23,13 +23,13 @@ import java.util.Optional;
 public final class GatewayDaemon implements Daemon {
     private static final int HEAD_START_MILLIS = 1500;
 
-    private final Site site;
-    private final Peers peers;
+    private final NodeContext site;
+    private final NodeStatusClient peers;
     private final CrashRecorder crashes;
     private long startedNanos;
     private boolean answered;
 
-    public GatewayDaemon(Site site, Peers peers) {
+    public GatewayDaemon(NodeContext site, NodeStatusClient peers) {
         this.site = site;
         this.peers = peers;
         this.crashes = new CrashRecorder(
@@ -44,31 +44,33 @@ public final class GatewayDaemon implements Daemon {
     }
 
     /** What the gateway says of itself. One that says why it is not ready is alive, and is left to get there. */
-    static Health ask(Layout layout, Machine gateway) throws IOException {
+    static DaemonHealth ask(ClusterSpec layout, Machine gateway) throws IOException {
         try {
-            new Http(layout.patience().dividedBy(2), Map.of())
+            new HttpRequests(layout.patience().dividedBy(2), Map.of())
                     .send("GET", layout.endpoint(gateway, Port.GATEWAY_WEB) + "/ready");
-            return Health.UP;
-        } catch (Http.Unavailable notReady) {
-            return Health.of(Health.State.JOINING, notReady.getMessage());
+            return DaemonHealth.UP;
+        } catch (HttpRequests.Unavailable notReady) {
+            return DaemonHealth.of(DaemonHealth.State.JOINING, notReady.getMessage());
         }
     }
 
     @Override
-    public ProcessBuilder prepare() throws NotYet, IOException, InterruptedException {
+    public ProcessBuilder prepare() throws NotReadyException, IOException, InterruptedException {
         crashes.settlePredecessor();
-        var enrolment = peers.enrolment(site.machine()).orElseThrow(() -> new NotYet("no master leads"));
-        NotYet.unless(!enrolment.gateway(), "the master still counts its predecessor");
-        NotYet.unless(peers.haveLeader(Role.NAMENODE), "no NameNode leads");
-        Files.createDirectories(site.folders().of(Role.GATEWAY));
+        var enrolment = peers.enrolment(site.machine()).orElseThrow(() -> new NotReadyException("no master leads"));
+        NotReadyException.unless(!enrolment.gateway(), "the master still counts its predecessor");
+        NotReadyException.unless(peers.haveLeader(DaemonRole.NAMENODE), "no NameNode leads");
+        Files.createDirectories(site.folders().of(DaemonRole.GATEWAY));
         // When all start together the first to register gets the executors, and it should be the one tried first.
-        Thread.sleep(site.layout().with(Role.GATEWAY).get(0).equals(site.machine()) ? 0 : HEAD_START_MILLIS);
+        Thread.sleep(site.layout().with(DaemonRole.GATEWAY).get(0).equals(site.machine()) ? 0 : HEAD_START_MILLIS);
         startedNanos = System.nanoTime();
         answered = false;
-        return new Launch(site, Role.GATEWAY)
+        return new JvmCommand(site, DaemonRole.GATEWAY)
                 .of(
-                        "hypercube.gateway.server.Gateway",
-                        new ConfigFolder(site, Role.GATEWAY).properties().toString());
+                        "hypercube.gateway.server.GatewayServer",
+                        new DaemonConfigFolder(site, DaemonRole.GATEWAY)
+                                .properties()
+                                .toString());
     }
 
     @Override
@@ -78,8 +80,8 @@ public final class GatewayDaemon implements Daemon {
 
     /** It registers with the master well before it answers, and must not be dismissed for silence in between. */
     @Override
-    public Health examine() throws IOException {
-        Health health;
+    public DaemonHealth examine() throws IOException {
+        DaemonHealth health;
         Duration computed = crashes.processorTime();
         try {
             health = ask(site.layout(), site.machine());
@@ -92,10 +94,10 @@ public final class GatewayDaemon implements Daemon {
             if (answered || System.nanoTime() - startedNanos > allowedNanos) {
                 throw silent;
             }
-            return Health.of(Health.State.JOINING, "it is starting");
+            return DaemonHealth.of(DaemonHealth.State.JOINING, "it is starting");
         }
         if (peers.enrolment(site.machine()).filter(known -> !known.gateway()).isPresent()) {
-            throw new Stranded();
+            throw new UnregisteredException();
         }
         return health;
     }

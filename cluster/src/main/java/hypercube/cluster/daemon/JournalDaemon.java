@@ -1,13 +1,13 @@
 package hypercube.cluster.daemon;
 
-import hypercube.cluster.config.Launch;
-import hypercube.cluster.config.Site;
-import hypercube.cluster.layout.Port;
-import hypercube.cluster.layout.Role;
-import hypercube.cluster.report.Health;
-import hypercube.cluster.report.Member;
-import hypercube.cluster.report.Peers;
-import hypercube.cluster.report.Replica;
+import hypercube.cluster.config.JvmCommand;
+import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.NodeStatusClient;
+import hypercube.cluster.report.QuorumMember;
+import hypercube.cluster.report.ReplicaPosition;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Port;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -18,18 +18,18 @@ import java.util.Optional;
  * and this journal votes only on later ones. It copies the finished segments by itself.
  */
 public final class JournalDaemon implements Daemon {
-    private final Site site;
-    private final EditLog log;
-    private final Quorum quorum;
-    private final JournalDisk disk;
+    private final NodeContext site;
+    private final HdfsEditLog log;
+    private final QuorumView quorum;
+    private final JournalDirectory disk;
     private volatile boolean founding;
-    private List<Replica> othersLastTime = List.of();
+    private List<ReplicaPosition> othersLastTime = List.of();
 
-    public JournalDaemon(Site site, Peers peers) {
+    public JournalDaemon(NodeContext site, NodeStatusClient peers) {
         this.site = site;
-        this.log = new EditLog(site, peers);
-        this.quorum = new Quorum(site, Role.JOURNAL, peers);
-        this.disk = JournalDisk.of(site);
+        this.log = new HdfsEditLog(site, peers);
+        this.quorum = new QuorumView(site, DaemonRole.JOURNAL, peers);
+        this.disk = JournalDirectory.of(site);
     }
 
     @Override
@@ -38,7 +38,7 @@ public final class JournalDaemon implements Daemon {
     }
 
     @Override
-    public ProcessBuilder prepare() throws NotYet, IOException {
+    public ProcessBuilder prepare() throws NotReadyException, IOException {
         othersLastTime = List.of();
         if (!founding) {
             var others = quorum.others();
@@ -47,43 +47,45 @@ public final class JournalDaemon implements Daemon {
             } else if (replica().isEmpty()) {
                 disk.adopt(replicas(others).stream()
                         .findAny()
-                        .orElseThrow(NotYet::emptyDisk)
+                        .orElseThrow(NotReadyException::emptyDisk)
                         .identity());
             }
         }
-        return new Launch(site, Role.JOURNAL).of("org.apache.hadoop.hdfs.qjournal.server.JournalNode");
+        return new JvmCommand(site, DaemonRole.JOURNAL).of("org.apache.hadoop.hdfs.qjournal.server.JournalNode");
     }
 
     /** A journal that has missed one change gets no more until the next segment, so a lagging one asks for that. */
     @Override
-    public Health examine() throws IOException {
-        new Beans(site, Port.JOURNAL_WEB).read("JournalNode", "JournalNodeInfo", "Version");
+    public DaemonHealth examine() throws IOException {
+        new HdfsJmxClient(site, Port.JOURNAL_WEB).read("JournalNode", "JournalNodeInfo", "Version");
         var own = replica();
         if (own.isEmpty()) {
             if (!founding) {
                 throw new IOException("its disk was emptied");
             }
-            return Health.of(Health.State.JOINING, "waiting to be formatted");
+            return DaemonHealth.of(DaemonHealth.State.JOINING, "waiting to be formatted");
         }
         founding = false;
         var earlier = othersLastTime;
         othersLastTime = replicas(quorum.others());
-        if (earlier.stream().anyMatch(other -> Replica.BY_PROGRESS.compare(own.get(), other) < 0)) {
+        if (earlier.stream().anyMatch(other -> ReplicaPosition.BY_PROGRESS.compare(own.get(), other) < 0)) {
             log.finishSegment();
-            return Health.of(Health.State.MENDING, "it is behind the others");
+            return DaemonHealth.of(DaemonHealth.State.MENDING, "it is behind the others");
         }
         boolean complete = othersLastTime.stream()
                 .allMatch(other -> own.get().segment() >= other.segment()
                         && own.get().unbrokenSince() <= Math.max(1, other.unbrokenSince()));
-        return complete ? Health.UP : Health.of(Health.State.MENDING, "copying the segments that it missed");
+        return complete
+                ? DaemonHealth.UP
+                : DaemonHealth.of(DaemonHealth.State.MENDING, "copying the segments that it missed");
     }
 
     @Override
-    public Optional<Replica> replica() throws IOException {
+    public Optional<ReplicaPosition> replica() throws IOException {
         return disk.replica();
     }
 
-    private static List<Replica> replicas(List<Member> members) {
+    private static List<ReplicaPosition> replicas(List<QuorumMember> members) {
         return members.stream().flatMap(member -> member.replica().stream()).toList();
     }
 }

@@ -1,17 +1,17 @@
 package hypercube.cluster.daemon;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import hypercube.cluster.config.ConfigFolder;
-import hypercube.cluster.config.Launch;
-import hypercube.cluster.config.Site;
+import hypercube.cluster.config.DaemonConfigFolder;
+import hypercube.cluster.config.JvmCommand;
+import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.config.SparkSettings;
-import hypercube.cluster.layout.Machine;
-import hypercube.cluster.layout.Port;
-import hypercube.cluster.layout.Role;
-import hypercube.cluster.report.Enrolment;
-import hypercube.cluster.report.Health;
-import hypercube.cluster.report.Http;
-import hypercube.cluster.report.Peers;
+import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.HttpRequests;
+import hypercube.cluster.report.MasterRegistration;
+import hypercube.cluster.report.NodeStatusClient;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
+import hypercube.cluster.spec.Port;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,18 +26,18 @@ import java.util.Set;
  */
 public final class MasterDaemon implements Daemon {
     /** Whom the leader counts as alive: workers by address, and the ids of gateways' applications by name. */
-    private record Roll(Set<String> workers, Map<String, String> applications) {}
+    private record LiveMembers(Set<String> workers, Map<String, String> applications) {}
 
-    private final Site site;
-    private final Peers peers;
-    private final Http http;
+    private final NodeContext site;
+    private final NodeStatusClient peers;
+    private final HttpRequests http;
     private final Map<String, Long> silentSinceNanos = new HashMap<>();
-    private volatile Optional<Roll> roll = Optional.empty();
+    private volatile Optional<LiveMembers> roll = Optional.empty();
 
-    public MasterDaemon(Site site, Peers peers) {
+    public MasterDaemon(NodeContext site, NodeStatusClient peers) {
         this.site = site;
         this.peers = peers;
-        this.http = new Http(
+        this.http = new HttpRequests(
                 site.layout().patience().dividedBy(2),
                 site.layout()
                         .secrets()
@@ -46,17 +46,17 @@ public final class MasterDaemon implements Daemon {
     }
 
     /** Empty unless this master leads. */
-    public Optional<Enrolment> enrolment(Machine machine) {
-        return roll.map(alive -> new Enrolment(
+    public Optional<MasterRegistration> enrolment(Machine machine) {
+        return roll.map(alive -> new MasterRegistration(
                 alive.workers().contains(machine.address()),
                 alive.applications().containsKey(SparkSettings.application(machine))));
     }
 
     @Override
-    public ProcessBuilder prepare() throws NotYet, IOException {
+    public ProcessBuilder prepare() throws NotReadyException, IOException {
         roll = Optional.empty();
-        NotYet.unless(peers.haveLeader(Role.ZOOKEEPER), "ZooKeeper has no leader");
-        return new Launch(site, Role.MASTER)
+        NotReadyException.unless(peers.haveLeader(DaemonRole.ZOOKEEPER), "ZooKeeper has no leader");
+        return new JvmCommand(site, DaemonRole.MASTER)
                 .of(
                         "org.apache.spark.deploy.master.hypercube.SteadyMaster",
                         "--host",
@@ -66,12 +66,14 @@ public final class MasterDaemon implements Daemon {
                         "--webui-port",
                         Integer.toString(site.layout().port(Port.MASTER_WEB)),
                         "--properties-file",
-                        new ConfigFolder(site, Role.MASTER).properties().toString());
+                        new DaemonConfigFolder(site, DaemonRole.MASTER)
+                                .properties()
+                                .toString());
     }
 
     @Override
-    public Health examine() throws IOException {
-        Optional<Roll> current = Optional.empty();
+    public DaemonHealth examine() throws IOException {
+        Optional<LiveMembers> current = Optional.empty();
         String status;
         try {
             var state = http.json(site.endpoint(Port.MASTER_WEB) + "/json/");
@@ -82,14 +84,16 @@ public final class MasterDaemon implements Daemon {
         }
         if (current.isEmpty()) {
             silentSinceNanos.clear();
-            return status.equals("STANDBY") ? Health.UP : Health.of(Health.State.JOINING, "it is taking over");
+            return status.equals("STANDBY")
+                    ? DaemonHealth.UP
+                    : DaemonHealth.of(DaemonHealth.State.JOINING, "it is taking over");
         }
         dismissSilentGateways(current.get());
-        return Health.UP.leading();
+        return DaemonHealth.UP.leading();
     }
 
-    private static Roll roll(JsonNode state) {
-        var roll = new Roll(new HashSet<>(), new HashMap<>());
+    private static LiveMembers roll(JsonNode state) {
+        var roll = new LiveMembers(new HashSet<>(), new HashMap<>());
         for (var worker : state.path("workers")) {
             if (worker.path("state").asText().equals("ALIVE")) {
                 roll.workers().add(worker.path("host").asText());
@@ -104,11 +108,11 @@ public final class MasterDaemon implements Daemon {
         return roll;
     }
 
-    private void dismissSilentGateways(Roll roll) throws IOException {
+    private void dismissSilentGateways(LiveMembers roll) throws IOException {
         silentSinceNanos.keySet().retainAll(roll.applications().values());
         long asked = System.nanoTime();
-        var answers = peers.health(Role.GATEWAY);
-        for (var gateway : site.layout().with(Role.GATEWAY)) {
+        var answers = peers.health(DaemonRole.GATEWAY);
+        for (var gateway : site.layout().with(DaemonRole.GATEWAY)) {
             var id = roll.applications().get(SparkSettings.application(gateway));
             var health = answers.get(gateway);
             if (id == null || health != null && health.answers()) {
@@ -118,7 +122,7 @@ public final class MasterDaemon implements Daemon {
             long silentNanos = asked - silentSinceNanos.computeIfAbsent(id, any -> asked);
             boolean gone = health == null
                     ? peers.confirmSilence(gateway, site.machine())
-                    : health.state() == Health.State.WAITING && silentNanos > 0;
+                    : health.state() == DaemonHealth.State.WAITING && silentNanos > 0;
             if (gone || silentNanos > site.layout().patience().dividedBy(2).toNanos() && !answers(gateway)) {
                 http.send("POST", site.endpoint(Port.MASTER_WEB) + "/app/kill/?terminate=true&id=" + id);
             }

@@ -1,12 +1,12 @@
 package hypercube.cluster.daemon;
 
-import hypercube.cluster.config.Launch;
-import hypercube.cluster.config.Site;
-import hypercube.cluster.layout.Port;
-import hypercube.cluster.layout.Role;
-import hypercube.cluster.report.Health;
-import hypercube.cluster.report.Peers;
-import hypercube.cluster.report.Replica;
+import hypercube.cluster.config.JvmCommand;
+import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.NodeStatusClient;
+import hypercube.cluster.report.ReplicaPosition;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Port;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,47 +23,47 @@ public final class NameNodeDaemon implements Daemon {
     private static final String MAIN = "org.apache.hadoop.hdfs.server.namenode.NameNode";
     private static final Duration LONGEST_COPY = Duration.ofMinutes(10);
 
-    private final Site site;
-    private final Peers peers;
+    private final NodeContext site;
+    private final NodeStatusClient peers;
     private final Path folder;
-    private final Images images;
+    private final NameNodeImages images;
     private volatile boolean founding;
-    private SafeMode safeMode;
+    private SafeModeTimeout safeMode;
 
-    public NameNodeDaemon(Site site, Peers peers) {
+    public NameNodeDaemon(NodeContext site, NodeStatusClient peers) {
         this.site = site;
         this.peers = peers;
-        this.folder = site.folders().of(Role.NAMENODE);
-        this.images = new Images(folder.resolve("current"));
+        this.folder = site.folders().of(DaemonRole.NAMENODE);
+        this.images = new NameNodeImages(folder.resolve("current"));
     }
 
     @Override
     public void found() {
-        founding = site.layout().with(Role.NAMENODE).get(0).equals(site.machine());
+        founding = site.layout().with(DaemonRole.NAMENODE).get(0).equals(site.machine());
     }
 
     @Override
-    public ProcessBuilder prepare() throws NotYet, IOException, InterruptedException {
-        int journals = site.layout().with(Role.JOURNAL).size();
-        long answering = peers.count(Role.JOURNAL, Health::answers);
+    public ProcessBuilder prepare() throws NotReadyException, IOException, InterruptedException {
+        int journals = site.layout().with(DaemonRole.JOURNAL).size();
+        long answering = peers.count(DaemonRole.JOURNAL, DaemonHealth::answers);
         if (founding) {
-            NotYet.unless(answering == journals, "formatting needs all journals");
+            NotReadyException.unless(answering == journals, "formatting needs all journals");
             // Without -force this refuses journals that hold anything.
-            NotYet.unless(makeImage("-format", "-nonInteractive"), "formatting failed; see its log");
+            NotReadyException.unless(makeImage("-format", "-nonInteractive"), "formatting failed; see its log");
             founding = false;
-        } else if (peers.haveLeader(Role.NAMENODE) && copyImage()) {
+        } else if (peers.haveLeader(DaemonRole.NAMENODE) && copyImage()) {
             return start();
         } else if (replica().isEmpty()) {
-            throw NotYet.emptyDisk();
+            throw NotReadyException.emptyDisk();
         }
-        NotYet.unless(answering > journals / 2, "it needs a majority of the journals");
-        NotYet.unless(images.setTornAside(), "it has no intact image, and will take the leader's");
+        NotReadyException.unless(answering > journals / 2, "it needs a majority of the journals");
+        NotReadyException.unless(images.setTornAside(), "it has no intact image, and will take the leader's");
         return start();
     }
 
     private ProcessBuilder start() throws IOException {
-        safeMode = new SafeMode(site);
-        return new Launch(site, Role.NAMENODE).of(MAIN);
+        safeMode = new SafeModeTimeout(site);
+        return new JvmCommand(site, DaemonRole.NAMENODE).of(MAIN);
     }
 
     /** HDFS's own check of the journals trips over a segment that a crash left open, and the leader's image needs none. */
@@ -76,23 +76,23 @@ public final class NameNodeDaemon implements Daemon {
         var fresh = folder.resolveSibling("namenode.new");
         FileUtils.deleteDirectory(fresh.toFile());
         var arguments = ArrayUtils.addFirst(how, "-Ddfs.namenode.name.dir=" + fresh.toUri());
-        if (Errand.run(new Launch(site, Role.NAMENODE), LONGEST_COPY, MAIN, arguments) != 0) {
+        if (SetupCommand.run(new JvmCommand(site, DaemonRole.NAMENODE), LONGEST_COPY, MAIN, arguments) != 0) {
             return false;
         }
-        Flush.tree(fresh);
+        FileSync.tree(fresh);
         FileUtils.deleteDirectory(folder.toFile());
         Files.move(fresh, folder);
-        Flush.one(folder.getParent());
+        FileSync.one(folder.getParent());
         return true;
     }
 
     @Override
-    public Health examine() throws IOException {
+    public DaemonHealth examine() throws IOException {
         images.flush();
-        var beans = new Beans(site, Port.NAMENODE_WEB);
+        var beans = new HdfsJmxClient(site, Port.NAMENODE_WEB);
         var state = beans.read("NameNode", "NameNodeStatus").path("State").asText();
         var files = beans.read("NameNode", "FSNamesystemState");
-        int storage = site.layout().with(Role.DATANODE).size();
+        int storage = site.layout().with(DaemonRole.DATANODE).size();
         int live = Math.max(
                 0,
                 files.path("NumLiveDataNodes").asInt()
@@ -100,27 +100,29 @@ public final class NameNodeDaemon implements Daemon {
         long lacking = files.path("LowRedundancyBlocks").asLong()
                 + files.path("PendingReconstructionBlocks").asLong();
         boolean leads = state.equals("active");
-        Health health;
+        DaemonHealth health;
         if (!leads && !state.equals("standby")) {
-            health = Health.of(Health.State.JOINING, state);
+            health = DaemonHealth.of(DaemonHealth.State.JOINING, state);
         } else if (!files.path("FSState").asText().equals("Operational")) {
             safeMode.stillOn(files.path("NumLiveDataNodes").asInt());
-            health = Health.of(Health.State.JOINING, "in safe mode until DataNodes have reported all blocks");
+            health = DaemonHealth.of(
+                    DaemonHealth.State.JOINING, "in safe mode until DataNodes have reported all blocks");
         } else if (live < storage) {
-            health = Health.of(Health.State.MENDING, "it hears %d of %d DataNodes".formatted(live, storage));
+            health =
+                    DaemonHealth.of(DaemonHealth.State.MENDING, "it hears %d of %d DataNodes".formatted(live, storage));
         } else if (leads && lacking > 0) {
-            health = Health.of(Health.State.MENDING, "%d blocks lack a copy".formatted(lacking));
+            health = DaemonHealth.of(DaemonHealth.State.MENDING, "%d blocks lack a copy".formatted(lacking));
         } else {
-            health = Health.UP;
+            health = DaemonHealth.UP;
         }
         return leads ? health.leading() : health;
     }
 
     @Override
-    public Optional<Replica> replica() throws IOException {
+    public Optional<ReplicaPosition> replica() throws IOException {
         var version = folder.resolve("current").resolve("VERSION");
         return Files.exists(version)
-                ? Optional.of(new Replica(0, 0, 0, 0, Files.readString(version)))
+                ? Optional.of(new ReplicaPosition(0, 0, 0, 0, Files.readString(version)))
                 : Optional.empty();
     }
 }

@@ -1,14 +1,14 @@
 package hypercube.cluster.daemon;
 
-import hypercube.cluster.config.ConfigFolder;
-import hypercube.cluster.config.Launch;
-import hypercube.cluster.config.Site;
+import hypercube.cluster.config.DaemonConfigFolder;
+import hypercube.cluster.config.JvmCommand;
+import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.config.SparkSettings;
-import hypercube.cluster.layout.Port;
-import hypercube.cluster.layout.Role;
 import hypercube.cluster.report.CrashLoop;
-import hypercube.cluster.report.Health;
-import hypercube.cluster.report.Peers;
+import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.NodeStatusClient;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Port;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -30,28 +30,28 @@ public final class WorkerDaemon implements Daemon {
     /** Executors die with their gateways too, so it takes more of them to make a loop. Spark replaces each at once. */
     private static final int DEATHS_OF_A_LOOP = 5;
 
-    private final Site site;
-    private final Peers peers;
-    private final LogReader log;
+    private final NodeContext site;
+    private final NodeStatusClient peers;
+    private final LogTailer log;
     private final CrashLoopDetector executorDeaths;
     private long examinedNanos = System.nanoTime();
     private ScratchSweeper sweeper;
 
-    public WorkerDaemon(Site site, Peers peers) {
+    public WorkerDaemon(NodeContext site, NodeStatusClient peers) {
         this.site = site;
         this.peers = peers;
-        this.log = LogReader.fromEnd(site.folders().log(Role.WORKER));
+        this.log = LogTailer.fromEnd(site.folders().log(DaemonRole.WORKER));
         this.executorDeaths = new CrashLoopDetector(
-                Role.EXECUTOR, DEATHS_OF_A_LOOP, site.layout().patience());
+                DaemonRole.EXECUTOR, DEATHS_OF_A_LOOP, site.layout().patience());
     }
 
     @Override
-    public ProcessBuilder prepare() throws NotYet, IOException {
-        var enrolment = peers.enrolment(site.machine()).orElseThrow(() -> new NotYet("no master leads"));
-        NotYet.unless(!enrolment.worker(), "the master still counts its predecessor");
-        var folder = site.folders().of(Role.WORKER);
+    public ProcessBuilder prepare() throws NotReadyException, IOException {
+        var enrolment = peers.enrolment(site.machine()).orElseThrow(() -> new NotReadyException("no master leads"));
+        NotReadyException.unless(!enrolment.worker(), "the master still counts its predecessor");
+        var folder = site.folders().of(DaemonRole.WORKER);
         FileUtils.deleteDirectory(site.folders().shuffle().toFile());
-        var launch = new Launch(site, Role.WORKER);
+        var launch = new JvmCommand(site, DaemonRole.WORKER);
         return launch.of(
                 "org.apache.spark.deploy.worker.Worker",
                 "--host",
@@ -67,7 +67,7 @@ public final class WorkerDaemon implements Daemon {
                 "--work-dir",
                 folder.toString(),
                 "--properties-file",
-                new ConfigFolder(site, Role.WORKER).properties().toString(),
+                new DaemonConfigFolder(site, DaemonRole.WORKER).properties().toString(),
                 SparkSettings.masterUrl(site));
     }
 
@@ -77,17 +77,17 @@ public final class WorkerDaemon implements Daemon {
     }
 
     @Override
-    public Health examine() throws IOException {
+    public DaemonHealth examine() throws IOException {
         sweeper.sweep();
         countExecutorDeaths();
         var enrolment = peers.enrolment(site.machine());
         if (enrolment.isEmpty()) {
-            return Health.of(Health.State.JOINING, "no master leads");
+            return DaemonHealth.of(DaemonHealth.State.JOINING, "no master leads");
         }
         if (!enrolment.get().worker()) {
-            throw new Stranded();
+            throw new UnregisteredException();
         }
-        return Health.UP;
+        return DaemonHealth.UP;
     }
 
     @Override
@@ -103,10 +103,10 @@ public final class WorkerDaemon implements Daemon {
                 .flatMap(line -> EXECUTOR_DIED.matcher(line).results())
                 .forEach(death -> {
                     var errors = site.folders()
-                            .of(Role.EXECUTOR)
+                            .of(DaemonRole.EXECUTOR)
                             .resolve(death.group(1))
                             .resolve("stderr");
-                    executorDeaths.died(LogReader.fromStart(errors).causeOfDeath(Integer.parseInt(death.group(2))));
+                    executorDeaths.died(LogTailer.fromStart(errors).causeOfDeath(Integer.parseInt(death.group(2))));
                 });
     }
 }

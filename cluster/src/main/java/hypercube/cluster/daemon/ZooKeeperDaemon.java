@@ -2,15 +2,15 @@ package hypercube.cluster.daemon;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import hypercube.cluster.config.ConfigFolder;
-import hypercube.cluster.config.Launch;
-import hypercube.cluster.config.Site;
+import hypercube.cluster.config.DaemonConfigFolder;
+import hypercube.cluster.config.JvmCommand;
+import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.config.ZooKeeperSettings;
-import hypercube.cluster.layout.Port;
-import hypercube.cluster.layout.Role;
-import hypercube.cluster.report.Health;
-import hypercube.cluster.report.Peers;
-import hypercube.cluster.report.Replica;
+import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.NodeStatusClient;
+import hypercube.cluster.report.ReplicaPosition;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Port;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -22,19 +22,19 @@ import org.apache.zookeeper.server.persistence.FileTxnLog;
 
 /** A returning ZooKeeper forgets what it knew and takes the leader's snapshot, which it must have before it is heard. */
 public final class ZooKeeperDaemon implements Daemon {
-    private final Site site;
-    private final Quorum quorum;
+    private final NodeContext site;
+    private final QuorumView quorum;
     private final Path folder;
-    private final JournalDisk journal;
+    private final JournalDirectory journal;
     private volatile boolean founding;
     /** The last start has not got as far as answering. */
     private boolean unproven;
 
-    public ZooKeeperDaemon(Site site, Peers peers) {
+    public ZooKeeperDaemon(NodeContext site, NodeStatusClient peers) {
         this.site = site;
-        this.quorum = new Quorum(site, Role.ZOOKEEPER, peers);
-        this.folder = site.folders().of(Role.ZOOKEEPER);
-        this.journal = JournalDisk.of(site);
+        this.quorum = new QuorumView(site, DaemonRole.ZOOKEEPER, peers);
+        this.folder = site.folders().of(DaemonRole.ZOOKEEPER);
+        this.journal = JournalDirectory.of(site);
     }
 
     @Override
@@ -43,7 +43,7 @@ public final class ZooKeeperDaemon implements Daemon {
     }
 
     @Override
-    public ProcessBuilder prepare() throws NotYet, IOException {
+    public ProcessBuilder prepare() throws NotReadyException, IOException {
         if (unproven) {
             // ZooKeeper does not sync its snapshots, and after a power loss may be unable to read what is left.
             FileUtils.deleteDirectory(folder.toFile());
@@ -59,14 +59,16 @@ public final class ZooKeeperDaemon implements Daemon {
         Files.writeString(
                 Files.createDirectories(folder).resolve("myid"),
                 ZooKeeperSettings.id(site.layout(), site.machine()) + "\n");
-        return new Launch(site, Role.ZOOKEEPER)
+        return new JvmCommand(site, DaemonRole.ZOOKEEPER)
                 .of(
                         "org.apache.zookeeper.server.quorum.QuorumPeerMain",
-                        new ConfigFolder(site, Role.ZOOKEEPER).properties().toString());
+                        new DaemonConfigFolder(site, DaemonRole.ZOOKEEPER)
+                                .properties()
+                                .toString());
     }
 
     @Override
-    public Health examine() throws IOException {
+    public DaemonHealth examine() throws IOException {
         int timeoutMillis = (int) site.layout().patience().dividedBy(2).toMillis();
         try (var socket = new Socket()) {
             socket.connect(
@@ -78,10 +80,10 @@ public final class ZooKeeperDaemon implements Daemon {
             var answer = new String(socket.getInputStream().readAllBytes(), US_ASCII);
             unproven = false;
             if (!answer.contains("Mode: ")) {
-                return Health.of(Health.State.JOINING, "there is no leader");
+                return DaemonHealth.of(DaemonHealth.State.JOINING, "there is no leader");
             }
             founding = false;
-            return answer.contains("Mode: leader") ? Health.UP.leading() : Health.UP;
+            return answer.contains("Mode: leader") ? DaemonHealth.UP.leading() : DaemonHealth.UP;
         }
     }
 
@@ -90,14 +92,14 @@ public final class ZooKeeperDaemon implements Daemon {
      * a cluster, still counts: as the least advanced.
      */
     @Override
-    public Optional<Replica> replica() throws IOException {
+    public Optional<ReplicaPosition> replica() throws IOException {
         var data = folder.resolve("version-2");
         long epoch = NumberFile.read(data.resolve("currentEpoch"));
         if (epoch == 0) {
-            return journal.replica().map(any -> new Replica(0, 0, 0, 0, ""));
+            return journal.replica().map(any -> new ReplicaPosition(0, 0, 0, 0, ""));
         }
         try (var log = new FileTxnLog(data.toFile())) {
-            return Optional.of(new Replica(epoch, 0, log.getLastLoggedZxid(), 0, ""));
+            return Optional.of(new ReplicaPosition(epoch, 0, log.getLastLoggedZxid(), 0, ""));
         }
     }
 }

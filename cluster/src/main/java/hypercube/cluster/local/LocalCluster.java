@@ -5,21 +5,21 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import hypercube.cluster.Cluster;
-import hypercube.cluster.config.Build;
-import hypercube.cluster.config.ConfigFolder;
-import hypercube.cluster.config.Launch;
-import hypercube.cluster.config.Site;
-import hypercube.cluster.daemon.LogReader;
-import hypercube.cluster.layout.ClusterFile;
-import hypercube.cluster.layout.Layout;
-import hypercube.cluster.layout.Machine;
-import hypercube.cluster.layout.Mistake;
-import hypercube.cluster.layout.Role;
-import hypercube.cluster.node.Node;
-import hypercube.cluster.node.Processes;
+import hypercube.cluster.ClusterAdmin;
+import hypercube.cluster.config.DaemonConfigFolder;
+import hypercube.cluster.config.InstalledBuild;
+import hypercube.cluster.config.JvmCommand;
+import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.daemon.LogTailer;
+import hypercube.cluster.node.ClusterNode;
+import hypercube.cluster.node.MachineProcesses;
+import hypercube.cluster.report.ClusterStatus;
 import hypercube.cluster.report.NodeReport;
-import hypercube.cluster.report.Status;
+import hypercube.cluster.spec.ClusterFile;
+import hypercube.cluster.spec.ClusterSpec;
+import hypercube.cluster.spec.ClusterUsageException;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
@@ -35,18 +35,19 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The cluster that lives in one home folder. */
-public record LocalCluster(Path file, Layout layout) {
+public record LocalCluster(Path file, ClusterSpec layout) {
     private static final String FILE = "cluster.conf";
     /** Lies beside the cluster file from its making until the file system's. Without it, `up` never formats. */
     private static final String UNFORMATTED = "cluster.unformatted";
 
     /** Nobody restarts a local supervisor, so whoever has started one must notice its death. */
-    private record StartedNode(Machine machine, Process process, LogReader log) {
+    private record StartedNode(Machine machine, Process process, LogTailer log) {
         void requireAlive() {
             if (!process.isAlive()) {
                 throw new CodedException(
                         ErrorCode.DAEMON_CRASHED,
-                        "%s %s has died: %s".formatted(machine, Role.NODE, log.causeOfDeath(process.exitValue())));
+                        "%s %s has died: %s"
+                                .formatted(machine, DaemonRole.NODE, log.causeOfDeath(process.exitValue())));
             }
         }
     }
@@ -58,7 +59,8 @@ public record LocalCluster(Path file, Layout layout) {
     }
 
     /** Makes the cluster if there is none, starts whichever of its machines are down, and waits for it. */
-    public static Status up(Path home, Shape shape, Consumer<String> notes) throws IOException, InterruptedException {
+    public static ClusterStatus up(Path home, LocalClusterOptions shape, Consumer<String> notes)
+            throws IOException, InterruptedException {
         if (!Files.exists(home)) {
             // A mistake must leave no folder behind.
             ClusterFile.parse(shape.clusterFile(""), home.toAbsolutePath());
@@ -69,10 +71,10 @@ public record LocalCluster(Path file, Layout layout) {
             var local = shaped(home, shape);
             var started = new ArrayList<StartedNode>();
             for (var machine : local.layout.machines()) {
-                var log = LogReader.fromEnd(local.layout.folders(machine).log(Role.NODE));
+                var log = LogTailer.fromEnd(local.layout.folders(machine).log(DaemonRole.NODE));
                 local.start(machine).ifPresent(process -> started.add(new StartedNode(machine, process, log)));
             }
-            var cluster = new Cluster(local.layout, () -> started.forEach(StartedNode::requireAlive));
+            var cluster = new ClusterAdmin(local.layout, () -> started.forEach(StartedNode::requireAlive));
             if (Files.exists(home.resolve(UNFORMATTED))) {
                 cluster.format();
             }
@@ -82,7 +84,7 @@ public record LocalCluster(Path file, Layout layout) {
         }
     }
 
-    private static LocalCluster shaped(Path home, Shape shape) throws IOException {
+    private static LocalCluster shaped(Path home, LocalClusterOptions shape) throws IOException {
         var earlier = at(home);
         var file = home.toRealPath().resolve(FILE);
         var text = shape.clusterFile(earlier.isPresent() ? Files.readString(file) : "");
@@ -100,15 +102,15 @@ public record LocalCluster(Path file, Layout layout) {
         return local;
     }
 
-    private void allowChangeTo(Layout next) {
+    private void allowChangeTo(ClusterSpec next) {
         if (next.machines().size() < layout.machines().size()) {
-            throw Mistake.of(
+            throw ClusterUsageException.of(
                     "the cluster in %s has data on %d machines, and cannot shrink; leave out --machines, or use another --home",
                     file.getParent(), layout.machines().size());
         }
         if (layout.machines().stream()
                 .anyMatch(machine -> !processes(machine).list().isEmpty())) {
-            throw Mistake.of(
+            throw ClusterUsageException.of(
                     "the cluster in %s is running with other settings; run `hypercube cluster down` first",
                     file.getParent());
         }
@@ -119,8 +121,8 @@ public record LocalCluster(Path file, Layout layout) {
     }
 
     /** Also lists the processes of machines whose supervisor is dead or frozen. */
-    public Status status() {
-        var answers = new Cluster(layout).status().reports();
+    public ClusterStatus status() {
+        var answers = new ClusterAdmin(layout).status().reports();
         var reports = new LinkedHashMap<Machine, NodeReport>();
         for (var machine : layout.machines()) {
             var processes = processes(machine).list();
@@ -129,15 +131,16 @@ public record LocalCluster(Path file, Layout layout) {
                         machine, answers.getOrDefault(machine, new NodeReport(Map.of(), processes, List.of(), false)));
             }
         }
-        return new Status(layout, reports);
+        return new ClusterStatus(layout, reports);
     }
 
     /** Starts its supervisor unless it has one, in a session of its own, so that it outlives this command. */
     public Optional<Process> start(Machine machine) throws IOException {
-        if (processes(machine).list().stream().noneMatch(process -> process.role() == Role.NODE)) {
-            var site = new Site(layout, machine, Build.current());
-            new ConfigFolder(site, Role.NODE).write();
-            var node = new Launch(site, Role.NODE).of(Node.class.getName(), file.toString(), machine.name());
+        if (processes(machine).list().stream().noneMatch(process -> process.role() == DaemonRole.NODE)) {
+            var site = new NodeContext(layout, machine, InstalledBuild.current());
+            new DaemonConfigFolder(site, DaemonRole.NODE).write();
+            var node = new JvmCommand(site, DaemonRole.NODE)
+                    .of(ClusterNode.class.getName(), file.toString(), machine.name());
             node.command().add(0, "setsid");
             return Optional.of(node.start());
         }
@@ -155,7 +158,7 @@ public record LocalCluster(Path file, Layout layout) {
         }
     }
 
-    private Processes processes(Machine machine) {
-        return new Processes(layout.folders(machine));
+    private MachineProcesses processes(Machine machine) {
+        return new MachineProcesses(layout.folders(machine));
     }
 }

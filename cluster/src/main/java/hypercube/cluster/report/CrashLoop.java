@@ -1,6 +1,6 @@
 package hypercube.cluster.report;
 
-import hypercube.cluster.layout.Role;
+import hypercube.cluster.spec.DaemonRole;
 
 /**
  * A process that dies soon after every start.
@@ -8,10 +8,10 @@ import hypercube.cluster.layout.Role;
  * @param deaths how many in a row
  * @param cause of the last one, with the log that says more
  */
-public record CrashLoop(Role role, int deaths, String cause) {
+public record CrashLoop(DaemonRole role, int deaths, String cause) {
     /** The supervised daemon that is of no use meanwhile. A worker is only there for its executor. */
-    Role disables() {
-        return role == Role.EXECUTOR ? Role.WORKER : role;
+    DaemonRole disables() {
+        return role == DaemonRole.EXECUTOR ? DaemonRole.WORKER : role;
     }
 
     String text() {

@@ -1,6 +1,6 @@
 package hypercube.cluster.report;
 
-import hypercube.cluster.layout.Role;
+import hypercube.cluster.spec.DaemonRole;
 import java.util.List;
 import java.util.Map;
 
@@ -11,7 +11,10 @@ import java.util.Map;
  * @param formatted whether a journal or a NameNode here belongs to a file system
  */
 public record NodeReport(
-        Map<Role, Health> daemons, List<Running> processes, List<CrashLoop> crashLoops, boolean formatted) {
+        Map<DaemonRole, DaemonHealth> daemons,
+        List<RunningProcess> processes,
+        List<CrashLoop> crashLoops,
+        boolean formatted) {
     /** A supervisor of an older build reports no crash loops. */
     public NodeReport {
         crashLoops = crashLoops == null ? List.of() : crashLoops;

@@ -11,15 +11,15 @@ import java.util.function.BooleanSupplier;
  * If the tuple is ever finished, the condition is tested on it again, and only then does the error end the join.
  */
 final class DeferredErrors {
-    private final Join.Host host;
+    private final LocalJoin.Host host;
     private final BitSet raised = new BitSet();
 
-    DeferredErrors(Join.Host host) {
+    DeferredErrors(LocalJoin.Host host) {
         this.host = host;
     }
 
     /** Tests a condition on partial tuples. */
-    Check lenient(int condition, Tuples tuples) {
+    TupleFilter lenient(int condition, TupleBatchView tuples) {
         BooleanSupplier test = host.condition(condition, tuples.cursors);
         return tuples.check(() -> {
             try {
@@ -32,8 +32,8 @@ final class DeferredErrors {
     }
 
     /** Tests it on finished tuples, which costs nothing until it has raised an error. */
-    Check strict(int condition, Tuples tuples) {
-        Check again = tuples.check(host.condition(condition, tuples.cursors));
+    TupleFilter strict(int condition, TupleBatchView tuples) {
+        TupleFilter again = tuples.check(host.condition(condition, tuples.cursors));
         return batch -> {
             if (raised.get(condition)) {
                 again.apply(batch);

@@ -7,12 +7,12 @@ import java.util.Arrays;
  * fewest <b>propose</b> its values; and <b>intersect</b> each with the other atoms. The work is thus bounded by the
  * smallest side, which is what makes the join worst-case optimal.
  *
- * <p>Only atoms that something has narrowed take part. The others are {@link Probe probed} afterwards.
+ * <p>Only atoms that something has narrowed take part. The others are {@link IndexProbe probed} afterwards.
  */
-final class IntersectLoop implements Loop {
-    private final Batch outer;
-    private final Batch batch;
-    private final Reading[] sides;
+final class IntersectLoop implements JoinLoop {
+    private final TupleBatch outer;
+    private final TupleBatch batch;
+    private final TupleValue[] sides;
     private final long[][] keys;
     private final char[][] prints;
     private final long[][] given;
@@ -21,7 +21,7 @@ final class IntersectLoop implements Loop {
     private final int[] positions;
 
     private final int[] ends;
-    private final Sieve sieve = new Sieve();
+    private final FingerprintFilter sieve = new FingerprintFilter();
     /** The outer tuples that may have a value. */
     private final int[] hopeful;
 
@@ -33,7 +33,7 @@ final class IntersectLoop implements Loop {
     long touched;
 
     /** @param sides the variable in each atom */
-    IntersectLoop(Batch outer, Batch batch, Reading[] sides) {
+    IntersectLoop(TupleBatch outer, TupleBatch batch, TupleValue[] sides) {
         this.outer = outer;
         this.batch = batch;
         this.sides = sides;
@@ -86,8 +86,8 @@ final class IntersectLoop implements Loop {
     private void touch(char[] words, long[] ranges) {
         long sum = 0;
         for (int i = 0; i < outer.size; i++) {
-            int from = Index.from(ranges[i]);
-            int last = Index.to(ranges[i]) - 1;
+            int from = TrieIndex.from(ranges[i]);
+            int last = TrieIndex.to(ranges[i]) - 1;
             sum += words[from] + words[from + last >>> 1] + words[last];
         }
         touched = sum;
@@ -111,8 +111,8 @@ final class IntersectLoop implements Loop {
     private void touchHopeful(long[] words, long[] ranges) {
         long sum = 0;
         for (int hope = 0; hope < hopes; hope++) {
-            int from = Index.from(ranges[hopeful[hope]]);
-            int last = Index.to(ranges[hopeful[hope]]) - 1;
+            int from = TrieIndex.from(ranges[hopeful[hope]]);
+            int last = TrieIndex.to(ranges[hopeful[hope]]) - 1;
             int third = (last - from) / 3;
             sum += words[from] + words[from + third] + words[last - third] + words[last];
         }
@@ -122,7 +122,7 @@ final class IntersectLoop implements Loop {
     private int changes(long[] ranges) {
         int changes = 0;
         for (int i = 1; i < outer.size; i++) {
-            changes += Sorted.less(0, ranges[i] ^ ranges[i - 1]);
+            changes += SortedArrays.less(0, ranges[i] ^ ranges[i - 1]);
         }
         return changes;
     }
@@ -132,8 +132,8 @@ final class IntersectLoop implements Loop {
         int fewest = 0;
         int runnerUp = 0;
         for (int side = 0; side < sides.length; side++) {
-            positions[side] = Index.from(given[side][parent]);
-            ends[side] = Index.to(given[side][parent]);
+            positions[side] = TrieIndex.from(given[side][parent]);
+            ends[side] = TrieIndex.to(given[side][parent]);
             if (left(side) < left(fewest)) {
                 runnerUp = fewest;
                 fewest = side;
@@ -163,9 +163,9 @@ final class IntersectLoop implements Loop {
                 positions[proposer] = at;
                 return false;
             }
-            next = Sorted.endOfRun(proposals, at, end);
+            next = SortedArrays.endOfRun(proposals, at, end);
             if (intersect(proposals[at])) {
-                found[proposer][batch.size] = Index.range(at, next);
+                found[proposer][batch.size] = TrieIndex.range(at, next);
                 batch.parents[batch.size++] = parent;
             }
         }
@@ -175,11 +175,11 @@ final class IntersectLoop implements Loop {
     private boolean intersect(long value) {
         for (int side = 0; side < sides.length; side++) {
             if (side != proposer) {
-                int at = positions[side] = Sorted.gallop(keys[side], positions[side], ends[side], value);
+                int at = positions[side] = SortedArrays.gallop(keys[side], positions[side], ends[side], value);
                 if (at == ends[side] || keys[side][at] != value) {
                     return false;
                 }
-                found[side][batch.size] = Index.range(at, Sorted.endOfRun(keys[side], at, ends[side]));
+                found[side][batch.size] = TrieIndex.range(at, SortedArrays.endOfRun(keys[side], at, ends[side]));
             }
         }
         return true;

@@ -1,7 +1,7 @@
 package hypercube.core.join;
 
+import hypercube.core.query.JoinQuery;
 import hypercube.core.query.Measure;
-import hypercube.core.query.Query;
 import java.io.Serializable;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  *
  * @param seldomRead the atoms of which so few rows are taken that their indexes had better not copy them
  */
-public record JoinOrder(List<Step> steps, Division division, long seldomRead) implements Serializable {
+public record JoinOrder(List<Step> steps, SlicePartitioner division, long seldomRead) implements Serializable {
     public sealed interface Step extends Serializable {}
 
     /** Binds a variable to each value that all these atoms have, given what is bound so far. Each has been narrowed. */
@@ -33,7 +33,7 @@ public record JoinOrder(List<Step> steps, Division division, long seldomRead) im
     }
 
     /** All the query's atoms, as the steps come to them. */
-    public int[] atoms(Query query) {
+    public int[] atoms(JoinQuery query) {
         IntStream reached = steps.stream()
                 .flatMapToInt(step -> step instanceof Scan scan
                         ? IntStream.of(scan.atom)

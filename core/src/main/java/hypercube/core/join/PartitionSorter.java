@@ -1,6 +1,6 @@
 package hypercube.core.join;
 
-import hypercube.core.tile.Hash;
+import hypercube.core.tile.WordHash;
 import java.util.Arrays;
 
 /** Orders one partition after another. Equal first keys need only be neighbours, so those are grouped by hashing. */
@@ -12,7 +12,7 @@ final class PartitionSorter {
     private static final int WORTH_PRESORTING_ROWS = 4;
     private static final int PRESORT_BITS = 9;
 
-    private final Shape shape;
+    private final IndexSchema shape;
     private final long[][] lanes;
     private final int[] rows;
     private final Runnable stopIfCancelled;
@@ -26,7 +26,7 @@ final class PartitionSorter {
     private int[] order = {};
     private long[] words = {};
 
-    PartitionSorter(Shape shape, long[][] lanes, int[] rows, Runnable stopIfCancelled) {
+    PartitionSorter(IndexSchema shape, long[][] lanes, int[] rows, Runnable stopIfCancelled) {
         this.shape = shape;
         this.lanes = lanes;
         this.rows = rows;
@@ -87,7 +87,7 @@ final class PartitionSorter {
             long key = keys[from + i];
             // A free slot then seems to hold this very key.
             words[0] = key;
-            int at = Hash.slot(key, slotCount);
+            int at = WordHash.slot(key, slotCount);
             while (words[slots[at]] != key) {
                 at = at + 1 == slotCount ? 0 : at + 1;
             }
@@ -150,7 +150,7 @@ final class PartitionSorter {
     }
 
     private boolean needsSorting(int lane, int run) {
-        return lane < shape.sortedLanes() && run > (lane < shape.sortedKeys() ? 1 : Index.SHORT_RUN);
+        return lane < shape.sortedLanes() && run > (lane < shape.sortedKeys() ? 1 : TrieIndex.SHORT_RUN);
     }
 
     /** Sorts by one lane, and then each run of equal words by the next. */
@@ -159,9 +159,9 @@ final class PartitionSorter {
         for (int i = from; i < to; i++) {
             words[i] = held[order[i]];
         }
-        Sorted.sort(words, order, from, to, stopIfCancelled);
+        SortedArrays.sort(words, order, from, to, stopIfCancelled);
         for (int start = from, end; start < to && needsSorting(lane + 1, to - start); start = end) {
-            end = Sorted.endOfRun(words, start, to);
+            end = SortedArrays.endOfRun(words, start, to);
             if (needsSorting(lane + 1, end - start)) {
                 sortRun(start, end, lane + 1);
             }

@@ -1,30 +1,30 @@
 package hypercube.core.join;
 
-import hypercube.core.query.Bound;
+import hypercube.core.query.InequalityBound;
 import java.util.Arrays;
 import java.util.List;
 
 /** Extends each tuple by each of an atom's matching rows that is within its bounds. */
-final class ScanLoop implements Loop {
+final class ScanLoop implements JoinLoop {
     /** A bound between one of this atom's measures and a measure of an atom that is scanned before it. */
-    record Limit(Bound bound, boolean upper, Reading other) {}
+    record Limit(InequalityBound bound, boolean upper, TupleValue other) {}
 
     /** For each outer tuple, the words that one of this atom's measures may have. */
     static final class Window {
-        private final Reading measure;
+        private final TupleValue measure;
         private final List<Limit> limits;
         private final long[] lows;
         /** Just past the greatest. */
         private final long[] highs;
 
-        Window(Reading measure, List<Limit> limits, int capacity) {
+        Window(TupleValue measure, List<Limit> limits, int capacity) {
             this.measure = measure;
             this.limits = limits;
             this.lows = new long[capacity];
             this.highs = new long[capacity];
         }
 
-        private void open(Batch outer, long[] others) {
+        private void open(TupleBatch outer, long[] others) {
             Arrays.fill(lows, 0, outer.size, Long.MIN_VALUE);
             Arrays.fill(highs, 0, outer.size, Long.MAX_VALUE);
             for (Limit limit : limits) {
@@ -37,17 +37,17 @@ final class ScanLoop implements Loop {
             }
         }
 
-        private void lower(Bound bound, long[] others, int count) {
+        private void lower(InequalityBound bound, long[] others, int count) {
             for (int i = 0; i < count; i++) {
-                long high = Index.sortable(bound.ceiling(Index.value(others[i]))) + 1;
-                highs[i] += high - highs[i] & -Sorted.less(high, highs[i]);
+                long high = TrieIndex.sortable(bound.ceiling(TrieIndex.value(others[i]))) + 1;
+                highs[i] += high - highs[i] & -SortedArrays.less(high, highs[i]);
             }
         }
 
-        private void raise(Bound bound, long[] others, int count) {
+        private void raise(InequalityBound bound, long[] others, int count) {
             for (int i = 0; i < count; i++) {
-                long low = Index.sortable(bound.floor(Index.value(others[i])));
-                lows[i] += low - lows[i] & -Sorted.less(lows[i], low);
+                long low = TrieIndex.sortable(bound.floor(TrieIndex.value(others[i])));
+                lows[i] += low - lows[i] & -SortedArrays.less(lows[i], low);
             }
         }
 
@@ -55,25 +55,25 @@ final class ScanLoop implements Loop {
             return limits.stream().anyMatch(limit -> limit.upper == upper);
         }
 
-        private void apply(Batch batch, long[] words) {
+        private void apply(TupleBatch batch, long[] words) {
             measure.gather(batch, words);
             int count = 0;
             for (int i = 0; i < batch.size; i++) {
                 int parent = batch.parents[i];
                 batch.passed[count] = i;
-                count += Sorted.less(words[i], highs[parent]) & ~Sorted.less(words[i], lows[parent]);
+                count += SortedArrays.less(words[i], highs[parent]) & ~SortedArrays.less(words[i], lows[parent]);
             }
             batch.keep(count);
         }
     }
 
-    private final Batch outer;
-    private final Batch batch;
-    private final Trie trie;
+    private final TupleBatch outer;
+    private final TupleBatch batch;
+    private final AtomTrie trie;
     private final Window[] windows;
     private final boolean seeksLow;
     private final boolean seeksHigh;
-    private final Bisection bisection;
+    private final BatchedBinarySearch bisection;
     /** For each outer tuple, the rows that are still to be taken. */
     private final long[] waiting;
 
@@ -81,14 +81,14 @@ final class ScanLoop implements Loop {
     private int parent;
 
     /** @param windows that of the measure to seek by comes first */
-    ScanLoop(Batch outer, Batch batch, Trie trie, List<Window> windows) {
+    ScanLoop(TupleBatch outer, TupleBatch batch, AtomTrie trie, List<Window> windows) {
         this.outer = outer;
         this.batch = batch;
         this.trie = trie;
         this.windows = windows.toArray(Window[]::new);
         this.seeksLow = trie.shape.seeks() && windows.get(0).isLimited(false);
         this.seeksHigh = trie.shape.seeks() && windows.get(0).isLimited(true);
-        this.bisection = new Bisection(outer.capacity);
+        this.bisection = new BatchedBinarySearch(outer.capacity);
         this.waiting = new long[outer.capacity];
         this.words = new long[batch.capacity];
     }
@@ -121,15 +121,15 @@ final class ScanLoop implements Loop {
     /** What is left of a long run may count as short, and is then taken whole like any other. */
     private void seek(long[] sorted, Window window, int count) {
         if (seeksLow) {
-            long[] firsts = bisection.seek(sorted, waiting, window.lows, count, Index.SHORT_RUN);
+            long[] firsts = bisection.seek(sorted, waiting, window.lows, count, TrieIndex.SHORT_RUN);
             for (int i = 0; i < count; i++) {
-                waiting[i] = firsts[i] & ~0xFFFF_FFFFL | Index.to(waiting[i]);
+                waiting[i] = firsts[i] & ~0xFFFF_FFFFL | TrieIndex.to(waiting[i]);
             }
         }
         if (seeksHigh) {
-            long[] lasts = bisection.seek(sorted, waiting, window.highs, count, Index.SHORT_RUN);
+            long[] lasts = bisection.seek(sorted, waiting, window.highs, count, TrieIndex.SHORT_RUN);
             for (int i = 0; i < count; i++) {
-                waiting[i] = waiting[i] & ~0xFFFF_FFFFL | Index.to(lasts[i]);
+                waiting[i] = waiting[i] & ~0xFFFF_FFFFL | TrieIndex.to(lasts[i]);
             }
         }
     }
@@ -138,17 +138,17 @@ final class ScanLoop implements Loop {
         int size = 0;
         int at = parent;
         for (; at < outer.size; at++) {
-            int from = Index.from(waiting[at]);
-            int length = Index.length(waiting[at]);
+            int from = TrieIndex.from(waiting[at]);
+            int length = TrieIndex.length(waiting[at]);
             int count = Math.min(length, batch.capacity - size);
             // Most ranges are short, and then take one turn whatever their length.
             int done = 0;
             do {
-                for (int i = 0; i < Batch.SPARE; i++) {
-                    taken[size + done + i] = Index.single(from + done + i);
+                for (int i = 0; i < TupleBatch.SPARE; i++) {
+                    taken[size + done + i] = TrieIndex.single(from + done + i);
                     parents[size + done + i] = at;
                 }
-                done += Batch.SPARE;
+                done += TupleBatch.SPARE;
             } while (done < count);
             size += count;
             if (count < length) {

@@ -1,6 +1,6 @@
 package hypercube.core.plan;
 
-import hypercube.core.query.Query;
+import hypercube.core.query.JoinQuery;
 import java.util.Arrays;
 
 /** The textbook's optimum if shares could be fractions: what rounding is measured against. */
@@ -11,8 +11,8 @@ record FractionalShares(double[] shares, double load) {
      * The load is convex in the shares' logarithms, and least when all variables with a share above 1 carry equal
      * parts of it. So share is moved from the variable that carries least to the one that carries most, as far as helps.
      */
-    static FractionalShares of(Facts facts, int workers) {
-        Query query = facts.query();
+    static FractionalShares of(RelationStatistics facts, int workers) {
+        JoinQuery query = facts.query();
         double[] shares = new double[query.variables().size()];
         Arrays.fill(shares, Math.pow(workers, 1.0 / shares.length));
         long[] holders = new long[shares.length];

@@ -1,11 +1,11 @@
 package hypercube.core.plan;
 
-import hypercube.core.query.Query;
-import hypercube.core.route.Axis;
+import hypercube.core.query.JoinQuery;
 import hypercube.core.route.Cell;
-import hypercube.core.route.Lane;
-import hypercube.core.route.Region;
-import hypercube.core.route.Routing;
+import hypercube.core.route.GridRegion;
+import hypercube.core.route.RoutingAxis;
+import hypercube.core.route.RoutingGroup;
+import hypercube.core.route.TileRouting;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 
 /** The points of a planned grid, grouped into cells, and the routing that brings them their tiles. */
 public final class Grid {
-    private final Layout layout;
+    private final GridScheme layout;
     private final int[] shares;
     private final int[] refinements;
     /** The coordinates that no fold ties. Points that differ in one of these are never in the same cell. */
@@ -25,13 +25,13 @@ public final class Grid {
     /** By atom, the coordinate that each axis of its lane stands for. */
     private final int[][] coordinates;
 
-    private final List<Lane> lanes = new ArrayList<>();
+    private final List<RoutingGroup> lanes = new ArrayList<>();
     private final List<Cell> cells;
     private int tiles;
 
     /** @param refinement by dimension */
-    Grid(Cuts cuts, int[] refinement) {
-        Query query = cuts.shares().facts().query();
+    Grid(GridPartitioning cuts, int[] refinement) {
+        JoinQuery query = cuts.shares().facts().query();
         this.layout = cuts.shares().layout();
         int[] dimensionOf = IntStream.range(0, refinement.length)
                 .flatMap(
@@ -46,11 +46,11 @@ public final class Grid {
                 .toArray();
         this.partyOf = new int[query.size()];
         this.coordinates = new int[query.size()][];
-        for (Layout.Party party : layout.parties()) {
-            List<Layout.Hold> holds = party.holds().stream()
+        for (GridScheme.AtomGroup party : layout.parties()) {
+            List<GridScheme.DimensionUse> holds = party.holds().stream()
                     .filter(hold -> cuts.share(hold.dimension()) * refinement[hold.dimension()] > 1)
                     .toList();
-            for (int atom : Query.members(party.atoms())) {
+            for (int atom : JoinQuery.members(party.atoms())) {
                 partyOf[atom] = lanes.size();
                 coordinates[atom] = holds.stream()
                         .mapToInt(hold -> IntStream.range(0, hold.dimension())
@@ -59,7 +59,7 @@ public final class Grid {
                                 + layout.coordinate(atom, hold))
                         .toArray();
             }
-            List<Axis> axes = holds.stream()
+            List<RoutingAxis> axes = holds.stream()
                     .map(hold -> cuts.axis(lanes.size(), hold, refinement[hold.dimension()]))
                     .toList();
             lanes.add(lane(query, party.atoms(), axes));
@@ -67,8 +67,8 @@ public final class Grid {
         this.cells = listCells();
     }
 
-    public Routing routing() {
-        return new Routing(lanes, tiles);
+    public TileRouting routing() {
+        return new TileRouting(lanes, tiles);
     }
 
     public List<Cell> cells() {
@@ -81,39 +81,40 @@ public final class Grid {
                 .allMatch(region -> IntStream.of(region.tileCount()).allMatch(count -> count == 1))) {
             return List.of(cell);
         }
-        Map<List<Object>, List<Region>> parts = new LinkedHashMap<>();
+        Map<List<Object>, List<GridRegion>> parts = new LinkedHashMap<>();
         int[] single = IntStream.of(partyOf).map(party -> 1).toArray();
-        var point = new Odometer(refinements);
+        var point = new GridPointIterator(refinements);
         do {
-            for (Region whole : cell.regions()) {
+            for (GridRegion whole : cell.regions()) {
                 int[] first = new int[partyOf.length];
                 Arrays.setAll(first, atom -> whole.firstTile()[atom] + point.index(coordinates[atom]));
-                group(parts, point, new Region(first, single));
+                group(parts, point, new GridRegion(first, single));
             }
         } while (point.advance());
         return parts.values().stream().map(Cell::new).toList();
     }
 
-    private static Lane lane(Query query, long atoms, List<Axis> axes) {
-        int[] columns = IntStream.of(Query.members(atoms))
+    private static RoutingGroup lane(JoinQuery query, long atoms, List<RoutingAxis> axes) {
+        int[] columns = IntStream.of(JoinQuery.members(atoms))
                 .flatMap(atom -> query.atom(atom).columns().stream().mapToInt(column -> column))
                 .sorted()
                 .distinct()
                 .toArray();
-        int[] firstTile = new int[axes.stream().mapToInt(Axis::share).reduce(1, Math::multiplyExact)];
+        int[] firstTile = new int[axes.stream().mapToInt(RoutingAxis::share).reduce(1, Math::multiplyExact)];
         Arrays.fill(firstTile, -1);
-        return new Lane(query.atom(Long.numberOfTrailingZeros(atoms)).source(), atoms, columns, axes, firstTile);
+        return new RoutingGroup(
+                query.atom(Long.numberOfTrailingZeros(atoms)).source(), atoms, columns, axes, firstTile);
     }
 
     /** Tiles are numbered as they are first needed, so that a cell's tend to lie together in a mapper's file. */
     private List<Cell> listCells() {
-        Map<List<Object>, List<Region>> found = new LinkedHashMap<>();
+        Map<List<Object>, List<GridRegion>> found = new LinkedHashMap<>();
         int[] counts = IntStream.of(partyOf)
                 .map(party -> lanes.get(party).refinement())
                 .toArray();
         int[] tied = IntStream.range(0, shares.length - untied.length).toArray();
         int[] cellOf = tied.length == 0 ? new int[1] : layout.folding(shares[0]).cellOf();
-        var point = new Odometer(shares);
+        var point = new GridPointIterator(shares);
         do {
             int[] first = new int[partyOf.length];
             for (int atom = 0; atom < first.length; atom++) {
@@ -126,13 +127,13 @@ public final class Grid {
                 first[atom] = numbers[index];
             }
             found.computeIfAbsent(List.of(point.index(untied), cellOf[point.index(tied)]), key -> new ArrayList<>())
-                    .add(new Region(first, counts));
+                    .add(new GridRegion(first, counts));
         } while (point.advance());
         return found.values().stream().map(Cell::new).toList();
     }
 
-    private void group(Map<List<Object>, List<Region>> groups, Odometer point, Region region) {
-        int[] coreTiles = Query.members(layout.core());
+    private void group(Map<List<Object>, List<GridRegion>> groups, GridPointIterator point, GridRegion region) {
+        int[] coreTiles = JoinQuery.members(layout.core());
         Arrays.setAll(coreTiles, i -> region.firstTile()[coreTiles[i]]);
         groups.computeIfAbsent(List.of(point.index(untied), TileSet.of(coreTiles)), key -> new ArrayList<>())
                 .add(region);

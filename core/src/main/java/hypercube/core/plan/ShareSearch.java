@@ -17,8 +17,8 @@ final class ShareSearch {
     /** Of two grids with the same load, the smaller ships less. */
     private static final double TIE = 1 + 1e-9;
 
-    private final Facts facts;
-    private final Layout layout;
+    private final RelationStatistics facts;
+    private final GridScheme layout;
     private final int[] caps;
     private final int parties;
     /** By dimension, share and party; filled when first needed. */
@@ -36,7 +36,7 @@ final class ShareSearch {
      *
      * @param caps the largest share that each dimension may have
      */
-    static Shares best(Facts facts, Layout layout, int cells, int[] caps) {
+    static ShareAssignment best(RelationStatistics facts, GridScheme layout, int cells, int[] caps) {
         if (Thread.currentThread().isInterrupted()) {
             throw new CancellationException("Planning was interrupted");
         }
@@ -46,16 +46,16 @@ final class ShareSearch {
         search.climb(rows, cells);
         search.descend(0, rows, cells);
         search.shrink();
-        return new Shares(facts, layout, search.best);
+        return new ShareAssignment(facts, layout, search.best);
     }
 
-    static Shares best(Facts facts, Layout layout, int cells) {
+    static ShareAssignment best(RelationStatistics facts, GridScheme layout, int cells) {
         int[] caps = new int[layout.dimensions().size()];
         Arrays.fill(caps, cells);
         return best(facts, layout, cells, caps);
     }
 
-    private ShareSearch(Facts facts, Layout layout, int cells, int[] caps) {
+    private ShareSearch(RelationStatistics facts, GridScheme layout, int cells, int[] caps) {
         this.facts = facts;
         this.layout = layout;
         this.caps = caps;
@@ -63,7 +63,7 @@ final class ShareSearch {
         this.fractions = new double[caps.length][cells + 2][];
         this.lastHeld = layout.parties().stream()
                 .mapToInt(party -> party.holds().stream()
-                        .mapToInt(Layout.Hold::dimension)
+                        .mapToInt(GridScheme.DimensionUse::dimension)
                         .max()
                         .orElse(-1))
                 .toArray();
@@ -139,7 +139,7 @@ final class ShareSearch {
             while (best[dimension] > 1) {
                 int[] fewer = best.clone();
                 fewer[dimension] /= 2;
-                if (new Shares(facts, layout, fewer).load() > bestLoad * TIE) {
+                if (new ShareAssignment(facts, layout, fewer).load() > bestLoad * TIE) {
                     break;
                 }
                 best = fewer;
@@ -162,7 +162,8 @@ final class ShareSearch {
         if (fractions[dimension][share] == null) {
             fractions[dimension][share] = new double[parties];
             Arrays.setAll(
-                    fractions[dimension][share], party -> Shares.fraction(facts, layout, party, dimension, share));
+                    fractions[dimension][share],
+                    party -> ShareAssignment.fraction(facts, layout, party, dimension, share));
         }
         return fractions[dimension][share];
     }

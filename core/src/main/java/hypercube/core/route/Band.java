@@ -1,8 +1,8 @@
 package hypercube.core.route;
 
-import hypercube.core.query.Bound;
+import hypercube.core.query.InequalityBound;
+import hypercube.core.query.JoinQuery;
 import hypercube.core.query.Measure;
-import hypercube.core.query.Query;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 public record Band(Measure anchor, Map<Integer, Reach> reaches) implements Serializable {
 
     /** The anchor's values that a row can meet: from {@code below.floor(..)} to {@code above.ceiling(..)}. */
-    public record Reach(Bound below, Bound above) implements Serializable {
+    public record Reach(InequalityBound below, InequalityBound above) implements Serializable {
         public int lowColumn() {
             return below.low().column();
         }
@@ -32,19 +32,19 @@ public record Band(Measure anchor, Map<Integer, Reach> reaches) implements Seria
         }
     }
 
-    public static Band around(Measure anchor, Query query) {
-        var itself = new Bound(anchor, anchor, 1, 0, 0);
+    public static Band around(Measure anchor, JoinQuery query) {
+        var itself = new InequalityBound(anchor, anchor, 1, 0, 0);
         Map<Integer, Reach> reaches = new TreeMap<>(Map.of(anchor.atom(), new Reach(itself, itself)));
-        List<Bound> below = query.bounds().stream()
+        List<InequalityBound> below = query.bounds().stream()
                 .filter(bound -> bound.high().equals(anchor))
                 .toList();
-        List<Bound> above = query.bounds().stream()
+        List<InequalityBound> above = query.bounds().stream()
                 .filter(bound -> bound.low().equals(anchor))
                 .toList();
         IntStream.range(0, query.size()).forEach(atom -> {
-            Optional<Bound> low =
+            Optional<InequalityBound> low =
                     below.stream().filter(bound -> bound.low().atom() == atom).findFirst();
-            Optional<Bound> high =
+            Optional<InequalityBound> high =
                     above.stream().filter(bound -> bound.high().atom() == atom).findFirst();
             if (low.isPresent() && high.isPresent()) {
                 reaches.put(atom, new Reach(low.get(), high.get()));
@@ -54,6 +54,6 @@ public record Band(Measure anchor, Map<Integer, Reach> reaches) implements Seria
     }
 
     public long atoms() {
-        return Query.setOf(reaches.keySet().stream().mapToInt(Integer::intValue));
+        return JoinQuery.setOf(reaches.keySet().stream().mapToInt(Integer::intValue));
     }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Regions that are joined on one executor, which fetches each of their tiles once. Folding gives a cell several. */
-public record Cell(List<Region> regions) implements Serializable {
+public record Cell(List<GridRegion> regions) implements Serializable {
     public int[] tiles() {
         return regions.stream()
                 .flatMapToInt(

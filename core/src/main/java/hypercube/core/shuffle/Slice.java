@@ -1,6 +1,6 @@
 package hypercube.core.shuffle;
 
-import hypercube.core.join.Parts;
+import hypercube.core.join.PartRange;
 import hypercube.core.route.Cell;
 import java.io.Serializable;
 
@@ -9,7 +9,7 @@ import java.io.Serializable;
  *
  * @param isPiece whether its regions use only some of the tiles that are fetched for it
  */
-public record Slice(Cell cell, Parts parts, boolean isPiece) implements Serializable {
+public record Slice(Cell cell, PartRange parts, boolean isPiece) implements Serializable {
     /** When a region is sifted, what one atom may take of the memory that is left for it and those after it. */
     public static double shareOfRoom(int atomsLeft) {
         return 2.0 / (atomsLeft + 1);

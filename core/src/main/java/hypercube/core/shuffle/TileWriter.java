@@ -1,12 +1,12 @@
 package hypercube.core.shuffle;
 
-import hypercube.core.route.Lane;
-import hypercube.core.route.Router;
-import hypercube.core.route.Routing;
-import hypercube.core.tile.BlockWriter;
-import hypercube.core.tile.Chunk;
-import hypercube.core.tile.Hash;
-import hypercube.core.tile.Rows;
+import hypercube.core.route.RoutingGroup;
+import hypercube.core.route.RowRouter;
+import hypercube.core.route.TileRouting;
+import hypercube.core.tile.ColumnarRows;
+import hypercube.core.tile.InputChunk;
+import hypercube.core.tile.TileBlockWriter;
+import hypercube.core.tile.WordHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -24,12 +24,12 @@ public final class TileWriter {
 
     private record Packed(int tile, byte[] bytes) {}
 
-    private final Routing routing;
+    private final TileRouting routing;
     private final int blockRows;
     private final int segmentBytes;
     private final Segments segments;
     private final TileTotals totals;
-    private final BlockWriter blocks = new BlockWriter();
+    private final TileBlockWriter blocks = new TileBlockWriter();
     private final List<Packed> packed = new ArrayList<>();
     private long packedBytes;
     private long digest;
@@ -41,7 +41,7 @@ public final class TileWriter {
     private long[] sortedMasks = new long[0];
     private int routed;
 
-    public TileWriter(Routing routing, int blockRows, int segmentBytes, Segments segments) {
+    public TileWriter(TileRouting routing, int blockRows, int segmentBytes, Segments segments) {
         this.routing = routing;
         this.blockRows = blockRows;
         this.segmentBytes = segmentBytes;
@@ -50,15 +50,15 @@ public final class TileWriter {
     }
 
     /** Returns a digest of how many rows went to which tile, which a second attempt must match. */
-    public long write(int source, int split, Iterator<Chunk> chunks) {
-        List<Lane> lanes =
+    public long write(int source, int split, Iterator<InputChunk> chunks) {
+        List<RoutingGroup> lanes =
                 routing.lanes().stream().filter(lane -> lane.source() == source).toList();
-        List<Router> routers =
-                lanes.stream().map(lane -> new Router(lane, split)).toList();
+        List<RowRouter> routers =
+                lanes.stream().map(lane -> new RowRouter(lane, split)).toList();
         digest = 0;
         chunks.forEachRemaining(chunk -> {
             for (int index = 0; index < lanes.size(); index++) {
-                Lane lane = lanes.get(index);
+                RoutingGroup lane = lanes.get(index);
                 routers.get(index).route(chunk, (tile, row, mask) -> {
                     if (routed == tiles.length) {
                         makeRoom(lane, chunk.rows());
@@ -78,7 +78,7 @@ public final class TileWriter {
         return totals;
     }
 
-    private void makeRoom(Lane lane, Rows from) {
+    private void makeRoom(RoutingGroup lane, ColumnarRows from) {
         if (routed == MAX_ROUTED_ROWS) {
             pack(lane, from);
         } else {
@@ -88,7 +88,7 @@ public final class TileWriter {
         }
     }
 
-    private void pack(Lane lane, Rows from) {
+    private void pack(RoutingGroup lane, ColumnarRows from) {
         if (routed == 0) {
             return;
         }
@@ -116,7 +116,7 @@ public final class TileWriter {
         routed = 0;
     }
 
-    private void pack(int tile, Lane lane, Rows from, int start, int end) {
+    private void pack(int tile, RoutingGroup lane, ColumnarRows from, int start, int end) {
         byte[] block = blocks.write(tile, from, lane.columns(), sortedRows, sortedMasks, start, end);
         long weight = end - start;
         for (int i = start; i < end && from.weights() != null; i++) {
@@ -125,7 +125,7 @@ public final class TileWriter {
         totals.rows().values()[tile] += end - start;
         totals.weights().values()[tile] += weight;
         totals.bytes().values()[tile] += block.length;
-        digest += Hash.route(tile) * weight;
+        digest += WordHash.route(tile) * weight;
         packed.add(new Packed(tile, block));
         packedBytes += block.length;
         if (packedBytes >= segmentBytes) {

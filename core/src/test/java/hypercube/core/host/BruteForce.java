@@ -1,7 +1,7 @@
 package hypercube.core.host;
 
 import hypercube.core.query.Atom;
-import hypercube.core.query.Query;
+import hypercube.core.query.JoinQuery;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +14,7 @@ public final class BruteForce {
     private static final int MAX_TUPLES = 20_000;
 
     private final Problem problem;
-    private final Query query;
+    private final JoinQuery query;
     private final Row[] chosen;
     private final Problem.Tuple tuple;
     private final Map<Long, Long> answer = new HashMap<>();

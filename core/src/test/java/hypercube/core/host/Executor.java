@@ -1,15 +1,15 @@
 package hypercube.core.host;
 
-import hypercube.core.join.Cursor;
-import hypercube.core.join.Join;
-import hypercube.core.plan.Plan;
+import hypercube.core.join.AtomCursor;
+import hypercube.core.join.LocalJoin;
+import hypercube.core.plan.GridPlan;
 import hypercube.core.route.Cell;
-import hypercube.core.shuffle.Cargo;
-import hypercube.core.shuffle.Holding;
-import hypercube.core.shuffle.Manifest;
-import hypercube.core.shuffle.Memory;
+import hypercube.core.shuffle.FetchManifest;
+import hypercube.core.shuffle.MemoryBudget;
 import hypercube.core.shuffle.Slice;
-import hypercube.core.shuffle.SliceRun;
+import hypercube.core.shuffle.SliceRunner;
+import hypercube.core.shuffle.TileBuffer;
+import hypercube.core.shuffle.TileSchema;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -17,33 +17,34 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** The side of a host that joins: it fetches a cell's tiles and runs slices over them, in the memory that it is given. */
-public final class Executor implements Join.Host, Memory {
+public final class Executor implements LocalJoin.Host, MemoryBudget {
     private final Problem problem;
-    private final Plan plan;
+    private final GridPlan plan;
     private final Splits.Mapped mapped;
     private final long memoryBytes;
     private final Path scratch;
-    private final Join join;
+    private final LocalJoin join;
     private final Map<Long, Long> answer = new HashMap<>();
     private long reservedBytes;
     private boolean spilled;
 
-    public Executor(Problem problem, Plan plan, Splits.Mapped mapped, long memoryBytes, int batchRows, Path scratch) {
+    public Executor(
+            Problem problem, GridPlan plan, Splits.Mapped mapped, long memoryBytes, int batchRows, Path scratch) {
         this.problem = problem;
         this.plan = plan;
         this.mapped = mapped;
         this.memoryBytes = memoryBytes;
         this.scratch = scratch;
-        this.join = new Join(plan.query(), plan.order(), this, batchRows);
+        this.join = new LocalJoin(plan.query(), plan.order(), this, batchRows);
     }
 
     public void run(Cell cell, List<Slice> slices) throws InterruptedException {
-        var cargo = Cargo.byAtom(plan.query(), plan.grid().routing());
-        try (var holding = new Holding(Manifest.of(cell, mapped.totals()), cargo, this, this::spill)) {
+        var cargo = TileSchema.byAtom(plan.query(), plan.grid().routing());
+        try (var holding = new TileBuffer(FetchManifest.of(cell, mapped.totals()), cargo, this, this::spill)) {
             fetch(holding);
             Problem.Tuple tuple = tuple(join.cursors());
             for (Slice slice : slices) {
-                try (var run = new SliceRun(holding, slice, join, 1)) {
+                try (var run = new SliceRunner(holding, slice, join, 1)) {
                     while (run.next()) {
                         answer.merge(problem.digest(tuple), join.count(), Long::sum);
                     }
@@ -66,7 +67,7 @@ public final class Executor implements Join.Host, Memory {
     }
 
     @Override
-    public BooleanSupplier condition(int condition, Cursor[] cursors) {
+    public BooleanSupplier condition(int condition, AtomCursor[] cursors) {
         Problem.Tuple tuple = tuple(cursors);
         return () -> problem.conditions().get(condition).test(tuple);
     }
@@ -95,8 +96,8 @@ public final class Executor implements Join.Host, Memory {
         return memoryBytes - reservedBytes;
     }
 
-    private void fetch(Holding holding) {
-        for (Manifest.Run run : holding.manifest().runs()) {
+    private void fetch(TileBuffer holding) {
+        for (FetchManifest.TileRange run : holding.manifest().runs()) {
             for (byte[][] segment : mapped.segments()) {
                 for (int tile = run.from(); tile < run.to(); tile++) {
                     holding.add(segment[tile].length == 0 ? List.of() : holding.receive(segment[tile]));
@@ -112,7 +113,7 @@ public final class Executor implements Join.Host, Memory {
         return scratch;
     }
 
-    private static Problem.Tuple tuple(Cursor[] cursors) {
+    private static Problem.Tuple tuple(AtomCursor[] cursors) {
         return (atom, column) -> Row.word(cursors[atom].column(column), column, cursors[atom].row());
     }
 }

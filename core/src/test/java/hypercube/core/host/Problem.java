@@ -1,6 +1,6 @@
 package hypercube.core.host;
 
-import hypercube.core.query.Query;
+import hypercube.core.query.JoinQuery;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -12,7 +12,7 @@ import java.util.function.Predicate;
  * @param conditions as numbered by the query
  */
 public record Problem(
-        Query query, List<List<Row>> tables, List<Predicate<Row>> filters, List<Predicate<Tuple>> conditions) {
+        JoinQuery query, List<List<Row>> tables, List<Predicate<Row>> filters, List<Predicate<Tuple>> conditions) {
 
     /** One row of each atom. */
     public interface Tuple {

@@ -1,9 +1,9 @@
 package hypercube.core.host;
 
 import hypercube.core.query.Atom;
-import hypercube.core.query.Bound;
+import hypercube.core.query.InequalityBound;
+import hypercube.core.query.JoinQuery;
 import hypercube.core.query.Measure;
-import hypercube.core.query.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -28,9 +28,9 @@ public final class RandomProblem {
     private final Random random;
     private final List<int[]> shape;
     private final List<TreeSet<Integer>> columns = new ArrayList<>();
-    private final List<Query.Condition> conditions = new ArrayList<>();
+    private final List<JoinQuery.Condition> conditions = new ArrayList<>();
     private final List<Predicate<Problem.Tuple>> tests = new ArrayList<>();
-    private final List<Bound> bounds = new ArrayList<>();
+    private final List<InequalityBound> bounds = new ArrayList<>();
 
     /** @param mostRows of any one table */
     public static Problem of(Graph graph, int mostRows, Random random) {
@@ -59,7 +59,7 @@ public final class RandomProblem {
                 .distinct()
                 .filter(variable -> variable >= 0 && holders(variable) > 1)
                 .toList();
-        var query = new Query(
+        var query = new JoinQuery(
                 IntStream.range(0, shape.size())
                         .mapToObj(atom -> atom(atom, random.nextInt(sources), shared))
                         .toList(),
@@ -112,8 +112,9 @@ public final class RandomProblem {
     private void bound(int low, int high, int column, double factor, double offset) {
         Measure lower = measure(low, column);
         Measure higher = measure(high, column);
-        bounds.add(new Bound(lower, lower, 1, 0, SLACK).through(new Bound(lower, higher, factor, offset, SLACK)));
-        conditions.add(new Query.Condition(1L << low | 1L << high, random.nextBoolean()));
+        bounds.add(new InequalityBound(lower, lower, 1, 0, SLACK)
+                .through(new InequalityBound(lower, higher, factor, offset, SLACK)));
+        conditions.add(new JoinQuery.Condition(1L << low | 1L << high, random.nextBoolean()));
         // As in SQL, NaN is the largest number.
         tests.add(tuple -> {
             double most = factor * higher.value(tuple.word(high, column)) + offset;
@@ -129,7 +130,7 @@ public final class RandomProblem {
     private void opaqueCondition() {
         int[] atoms = random.ints(0, shape.size()).distinct().limit(2).toArray();
         IntStream.of(atoms).forEach(atom -> columns.get(atom).add(Row.NOTE));
-        conditions.add(new Query.Condition(Query.setOf(IntStream.of(atoms)), false));
+        conditions.add(new JoinQuery.Condition(JoinQuery.setOf(IntStream.of(atoms)), false));
         tests.add(tuple -> tuple.word(atoms[0], Row.NOTE) != tuple.word(atoms[1], Row.NOTE));
     }
 

@@ -2,9 +2,9 @@ package hypercube.core.host;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hypercube.core.tile.Column;
-import hypercube.core.tile.ColumnBuilder;
-import hypercube.core.tile.Rows;
+import hypercube.core.tile.ColumnarRows;
+import hypercube.core.tile.WordColumn;
+import hypercube.core.tile.WordColumnBuilder;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -26,7 +26,7 @@ public record Row(long first, long second, long third, long time, double amount,
     }
 
     /** What {@link #word} gives for the row that a column was packed from. */
-    public static long word(Column values, int column, int row) {
+    public static long word(WordColumn values, int column, int row) {
         if (column != NOTE) {
             return values.words()[row];
         }
@@ -36,16 +36,16 @@ public record Row(long first, long second, long third, long time, double amount,
     }
 
     /** Only the given columns are filled, as by a scan. */
-    static Rows pack(List<Row> rows, List<Integer> columns) {
-        return new Rows(
+    static ColumnarRows pack(List<Row> rows, List<Integer> columns) {
+        return new ColumnarRows(
                 rows.size(),
                 IntStream.rangeClosed(0, NOTE)
                         .mapToObj(column -> columns.contains(column) ? pack(rows, column) : null)
-                        .toArray(Column[]::new));
+                        .toArray(WordColumn[]::new));
     }
 
-    private static Column pack(List<Row> rows, int column) {
-        var builder = new ColumnBuilder(rows.size());
+    private static WordColumn pack(List<Row> rows, int column) {
+        var builder = new WordColumnBuilder(rows.size());
         for (Row row : rows) {
             if (column != NOTE) {
                 builder.add(row.word(column));

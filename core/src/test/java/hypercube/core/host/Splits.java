@@ -1,15 +1,15 @@
 package hypercube.core.host;
 
-import hypercube.core.query.Query;
-import hypercube.core.route.Routing;
+import hypercube.core.query.JoinQuery;
+import hypercube.core.route.TileRouting;
 import hypercube.core.shuffle.TileTotals;
 import hypercube.core.shuffle.TileWriter;
-import hypercube.core.survey.KeyFilter;
-import hypercube.core.survey.Passes;
-import hypercube.core.survey.Probe;
-import hypercube.core.survey.Sketch;
-import hypercube.core.tile.Bits;
-import hypercube.core.tile.Chunk;
+import hypercube.core.stats.AtomSketch;
+import hypercube.core.stats.InputScanner;
+import hypercube.core.stats.KeyFilter;
+import hypercube.core.stats.StatisticsRequest;
+import hypercube.core.tile.InputChunk;
+import hypercube.core.tile.RowSets;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,16 +22,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The side of a host that reads: a problem's tables, each cut into splits, to be surveyed and mapped. */
-public final class Splits implements Passes {
+public final class Splits implements InputScanner {
     /** What the mappers wrote: for each segment, the bytes of each tile. */
     public record Mapped(TileTotals totals, List<byte[][]> segments) {}
 
     private record Restriction(int atom, int column, KeyFilter filter) {}
 
     private final Problem problem;
-    private final Query query;
+    private final JoinQuery query;
     private final int count;
-    private final UnaryOperator<Chunk> finish;
+    private final UnaryOperator<InputChunk> finish;
     private final Random random;
     private final List<Restriction> restrictions = new ArrayList<>();
 
@@ -40,7 +40,7 @@ public final class Splits implements Passes {
      * @param finish is applied to each chunk after the filters
      * @param random decides the order in which sketches arrive
      */
-    public Splits(Problem problem, int count, UnaryOperator<Chunk> finish, Random random) {
+    public Splits(Problem problem, int count, UnaryOperator<InputChunk> finish, Random random) {
         this.problem = problem;
         this.query = problem.query();
         this.count = count;
@@ -58,7 +58,7 @@ public final class Splits implements Passes {
     }
 
     @Override
-    public List<Sketch> run(List<Probe> probes) {
+    public List<AtomSketch> run(List<StatisticsRequest> probes) {
         return probes.stream().map(this::sketch).toList();
     }
 
@@ -73,7 +73,7 @@ public final class Splits implements Passes {
     }
 
     /** Each split has a mapper of its own, and is read in the given order. */
-    public Mapped map(Routing routing, int blockRows, UnaryOperator<List<Row>> order) {
+    public Mapped map(TileRouting routing, int blockRows, UnaryOperator<List<Row>> order) {
         var mapped = new Mapped(new TileTotals(routing.tiles()), new ArrayList<>());
         for (int source :
                 query.atoms().stream().map(atom -> atom.source()).distinct().toList()) {
@@ -105,12 +105,12 @@ public final class Splits implements Passes {
         return tiles;
     }
 
-    private Sketch sketch(Probe probe) {
+    private AtomSketch sketch(StatisticsRequest probe) {
         int source = query.atom(probe.atom()).source();
-        List<Sketch> sketches = new ArrayList<>();
+        List<AtomSketch> sketches = new ArrayList<>();
         for (int split = 0; split < count; split++) {
-            sketches.add(new Sketch(query, probe));
-            Sketch.Split open = sketches.get(split)
+            sketches.add(new AtomSketch(query, probe));
+            AtomSketch.SplitSketcher open = sketches.get(split)
                     .split(
                             query,
                             split,
@@ -120,7 +120,7 @@ public final class Splits implements Passes {
             open.close();
         }
         Collections.shuffle(sketches, random);
-        return sketches.stream().reduce(Sketch::add).orElseThrow();
+        return sketches.stream().reduce(AtomSketch::add).orElseThrow();
     }
 
     private List<Row> rows(int source, int split) {
@@ -129,15 +129,15 @@ public final class Splits implements Passes {
                 (int) ((long) table.size() * split / count), (int) ((long) table.size() * (split + 1) / count));
     }
 
-    private List<Chunk> chunks(int source, List<Row> rows) {
+    private List<InputChunk> chunks(int source, List<Row> rows) {
         return Stream.of(rows.subList(0, rows.size() / 3), rows.subList(rows.size() / 3, rows.size()))
                 .filter(some -> !some.isEmpty())
                 .map(some -> chunk(source, some))
                 .toList();
     }
 
-    private Chunk chunk(int source, List<Row> rows) {
-        int[] readers = Query.members(query.readers(source));
+    private InputChunk chunk(int source, List<Row> rows) {
+        int[] readers = JoinQuery.members(query.readers(source));
         var packed = Row.pack(
                 rows,
                 IntStream.of(readers)
@@ -153,10 +153,12 @@ public final class Splits implements Passes {
                     .filter(other -> problem.filters().get(other) == filter)
                     .findFirst()
                     .orElseThrow();
-            live[atom] = twin < atom ? live[twin] : Bits.keep(Bits.all(rows.size()), row -> filter.test(rows.get(row)));
-            stated[atom] = Bits.count(live[atom]);
+            live[atom] = twin < atom
+                    ? live[twin]
+                    : RowSets.keep(RowSets.all(rows.size()), row -> filter.test(rows.get(row)));
+            stated[atom] = RowSets.count(live[atom]);
         }
-        Chunk chunk = finish.apply(new Chunk(packed, live, stated));
+        InputChunk chunk = finish.apply(new InputChunk(packed, live, stated));
         for (Restriction by : restrictions) {
             if (query.atom(by.atom).source() == source) {
                 chunk = chunk.narrowed(by.atom, by.filter.keep(chunk.rows().words(by.column), chunk.live(by.atom)));

@@ -1,6 +1,6 @@
 package hypercube.gateway.access;
 
-import hypercube.gateway.internals.Engine;
+import hypercube.gateway.internals.SparkInternals;
 import hypercube.store.error.CodedException;
 import java.util.Locale;
 import java.util.Set;
@@ -49,7 +49,7 @@ public record FunctionGuard(Function<String, CodedException> refusal) {
         guard(
                 FunctionRegistry.builtin(),
                 info -> ALLOWED_GROUPS.contains(info.getGroup()) || ALLOWED_OTHERS.contains(info.getName()));
-        guard(Engine.internalFunctions(), info -> ALLOWED_INTERNAL.contains(info.getName()));
+        guard(SparkInternals.internalFunctions(), info -> ALLOWED_INTERNAL.contains(info.getName()));
     }
 
     private void guard(FunctionRegistry registry, Predicate<ExpressionInfo> allowed) {

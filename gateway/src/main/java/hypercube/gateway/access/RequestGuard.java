@@ -16,7 +16,7 @@ import org.sparkproject.connect.protobuf.Message;
  * here. That leaves out user-defined functions, artifacts, plug-ins, streams, caching and machine learning. SQL text
  * inside a request is for {@link StatementGuard}.
  */
-public record RequestGuard(User user, Places places) {
+public record RequestGuard(User user, ResultPathGuard places) {
     private static final Set<String> ALLOWED = Set.of("""
             ExecutePlanRequest ExecutePlanRequest.RequestOption ReattachOptions ResultChunkingOptions Plan UserContext
             ReattachExecuteRequest ReleaseExecuteRequest ReleaseExecuteRequest.ReleaseAll
@@ -86,11 +86,13 @@ public record RequestGuard(User user, Places places) {
     }
 
     private void checkSettings(ConfigRequest.Operation config) {
-        config.getSet().getPairsList().forEach(pair -> SessionSettings.checkSet(user, pair.getKey(), pair.getValue()));
-        config.getUnset().getKeysList().forEach(key -> SessionSettings.checkUnset(user, key));
-        config.getGet().getKeysList().forEach(key -> SessionSettings.checkRead(user, key));
-        config.getGetOption().getKeysList().forEach(key -> SessionSettings.checkRead(user, key));
-        config.getGetWithDefault().getPairsList().forEach(pair -> SessionSettings.checkRead(user, pair.getKey()));
+        config.getSet()
+                .getPairsList()
+                .forEach(pair -> SessionSettingsGuard.checkSet(user, pair.getKey(), pair.getValue()));
+        config.getUnset().getKeysList().forEach(key -> SessionSettingsGuard.checkUnset(user, key));
+        config.getGet().getKeysList().forEach(key -> SessionSettingsGuard.checkRead(user, key));
+        config.getGetOption().getKeysList().forEach(key -> SessionSettingsGuard.checkRead(user, key));
+        config.getGetWithDefault().getPairsList().forEach(pair -> SessionSettingsGuard.checkRead(user, pair.getKey()));
     }
 
     private void checkFiles(String format, List<String> paths, Map<String, String> options) {

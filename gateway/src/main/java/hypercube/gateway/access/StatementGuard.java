@@ -59,13 +59,13 @@ public final class StatementGuard {
                         && dropped.nameParts().size() > 1) {
             throw user.forbidden("change what other sessions see");
         } else if (plan instanceof ResetCommand reset) {
-            SessionSettings.checkUnset(user, reset.config().getOrElse(() -> "*"));
+            SessionSettingsGuard.checkUnset(user, reset.config().getOrElse(() -> "*"));
         } else if (plan instanceof SetCommand set) {
             String key = set.kv().isEmpty() ? "*" : set.kv().get()._1();
             if (set.kv().isEmpty() || set.kv().get()._2().isEmpty()) {
-                SessionSettings.checkRead(user, key);
+                SessionSettingsGuard.checkRead(user, key);
             } else {
-                SessionSettings.checkSet(user, key, set.kv().get()._2().get());
+                SessionSettingsGuard.checkSet(user, key, set.kv().get()._2().get());
             }
         }
     }

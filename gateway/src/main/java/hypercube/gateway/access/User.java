@@ -9,13 +9,13 @@ import hypercube.store.error.ErrorCode;
  * @param queries how many of their queries may run at once
  * @param estimatedRows the largest estimate at which one of them still runs
  */
-public record User(String name, Role role, int queries, long estimatedRows) {
+public record User(String name, UserRole role, int queries, long estimatedRows) {
     public static User operator(String name) {
-        return new User(name, Role.OPERATOR, Integer.MAX_VALUE, Long.MAX_VALUE);
+        return new User(name, UserRole.OPERATOR, Integer.MAX_VALUE, Long.MAX_VALUE);
     }
 
     public boolean mayDoAnything() {
-        return role == Role.OPERATOR;
+        return role == UserRole.OPERATOR;
     }
 
     /** @param act completes "an analyst may not" */

@@ -16,7 +16,7 @@ record DrainPolicy(Duration workerWait) {
      * @param overShare for how long the gateway has had too many
      * @param running its queries that have been admitted. With none, a drain costs nothing
      */
-    boolean drains(Duration overShare, int running, List<Demand> peers) {
+    boolean drains(Duration overShare, int running, List<ExecutorDemand> peers) {
         // Our queries only wait meanwhile, whereas those of a peer with no executor are about to be refused.
         boolean peerStarves = peers.stream().anyMatch(peer -> peer.busy() && peer.held() == 0);
         Duration length = peerStarves && workerWait.compareTo(USUAL) > 0 ? workerWait : USUAL;

@@ -1,10 +1,10 @@
 package hypercube.gateway.executors;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import hypercube.gateway.Setting;
-import hypercube.gateway.internals.Master;
-import hypercube.gateway.query.Desk;
-import hypercube.gateway.query.Workers;
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.internals.SparkMasterClient;
+import hypercube.gateway.query.AvailableExecutors;
+import hypercube.gateway.query.ServerContext;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * <p>An executor takes seconds to start, and holds compiled code and shared columns, so it moves only when another
  * gateway has queries, and never from under a query: that would cost the query its slack.
  */
-public final class ExecutorPool implements Workers {
+public final class ExecutorPool implements AvailableExecutors {
     private static final Duration TICK = Duration.ofMillis(200);
 
     /** A gap between queries that is no reason to give executors away; longer where two gateways have been sharing. */
@@ -42,45 +42,45 @@ public final class ExecutorPool implements Workers {
     private final String name;
     private final Duration linger;
     private final int configuredMachines;
-    private final Peers peers;
+    private final OtherGateways peers;
     private final DrainPolicy drainPolicy;
-    private final Moment lastQuery = new Moment();
-    private final Moment lastRival = Moment.longAgo();
-    private final Moment lastHeir = new Moment();
-    private final Moment lastShared = Moment.longAgo();
-    private final Moment lastIdle = new Moment();
-    private final Moment lastArrival = Moment.longAgo();
-    private final Moment lastPromise = new Moment();
-    private final Moment lastWhole = new Moment();
-    private final Moment lastWithinShare = new Moment();
-    private final Moment lastAsked = new Moment();
+    private final MonotonicTimestamp lastQuery = new MonotonicTimestamp();
+    private final MonotonicTimestamp lastRival = MonotonicTimestamp.longAgo();
+    private final MonotonicTimestamp lastHeir = new MonotonicTimestamp();
+    private final MonotonicTimestamp lastShared = MonotonicTimestamp.longAgo();
+    private final MonotonicTimestamp lastIdle = new MonotonicTimestamp();
+    private final MonotonicTimestamp lastArrival = MonotonicTimestamp.longAgo();
+    private final MonotonicTimestamp lastPromise = new MonotonicTimestamp();
+    private final MonotonicTimestamp lastWhole = new MonotonicTimestamp();
+    private final MonotonicTimestamp lastWithinShare = new MonotonicTimestamp();
+    private final MonotonicTimestamp lastAsked = new MonotonicTimestamp();
 
     private final AtomicBoolean expecting = new AtomicBoolean();
 
-    private volatile Master master;
-    private volatile Demand mine;
+    private volatile SparkMasterClient master;
+    private volatile ExecutorDemand mine;
     private volatile int machines;
     private volatile int coresEach = 1;
     private volatile boolean settled;
     private volatile boolean awaitsFirstExecutor = true;
-    private int limit = Claim.UNLIMITED;
+    private int limit = ExecutorQuota.UNLIMITED;
 
     public ExecutorPool(SparkConf conf) {
-        name = Setting.NAME.text(conf);
-        linger = Setting.LINGER.duration(conf);
-        drainPolicy = new DrainPolicy(Setting.WORKER_WAIT.duration(conf));
-        configuredMachines = Setting.MACHINES.count(conf);
+        name = GatewaySetting.NAME.text(conf);
+        linger = GatewaySetting.LINGER.duration(conf);
+        drainPolicy = new DrainPolicy(GatewaySetting.WORKER_WAIT.duration(conf));
+        configuredMachines = GatewaySetting.MACHINES.count(conf);
         machines = configuredMachines;
-        peers = new Peers(
+        peers = new OtherGateways(
                 name,
-                Setting.PEERS
+                GatewaySetting.PEERS
                         .find(conf)
                         .map(all -> List.of(all.split("\\s*,\\s*")))
                         .orElse(List.of()));
-        mine = new Demand(name, false, 0, 0);
+        mine = new ExecutorDemand(name, false, 0, 0);
     }
 
-    public Demand demand() {
+    public ExecutorDemand demand() {
         return mine;
     }
 
@@ -89,8 +89,8 @@ public final class ExecutorPool implements Workers {
         return awaitsFirstExecutor;
     }
 
-    public void start(SparkContext spark, Desk desk) {
-        master = new Master(spark);
+    public void start(SparkContext spark, ServerContext desk) {
+        master = new SparkMasterClient(spark);
         Runnable tick = () -> {
             try {
                 adjust(desk);
@@ -130,10 +130,10 @@ public final class ExecutorPool implements Workers {
         expecting.set(true);
     }
 
-    private void adjust(Desk desk) {
+    private void adjust(ServerContext desk) {
         peers.ask();
-        List<Demand> others = peers.answering();
-        boolean rivals = others.stream().anyMatch(Demand::busy);
+        List<ExecutorDemand> others = peers.answering();
+        boolean rivals = others.stream().anyMatch(ExecutorDemand::busy);
         lastRival.markIf(rivals);
         if (expecting.getAndSet(false) || !desk.queries().live().isEmpty() || master.hasJobs()) {
             lastQuery.markIf(true);
@@ -141,7 +141,9 @@ public final class ExecutorPool implements Workers {
         }
         observe(!lastQuery.olderThan(GAP) || !lastShared.olderThan(SHARED_GAP), others);
 
-        Claim claim = mine.busy() ? Claim.of(mine, others, machines) : rivals ? Claim.NONE : idleClaim(others);
+        ExecutorQuota claim = mine.busy()
+                ? ExecutorQuota.of(mine, others, machines)
+                : rivals ? ExecutorQuota.NONE : idleClaim(others);
         boolean idlePeerHolds = others.stream().anyMatch(other -> !other.busy() && other.held() > 0);
         lastPromise.markIf(limit < Math.max(1, claim.share()) || idlePeerHolds);
         settled = mine.held() >= Math.max(1, claim.share())
@@ -157,24 +159,28 @@ public final class ExecutorPool implements Workers {
     }
 
     /** If a busy gateway has vanished, the one that its clients will try next starts executors before they come. */
-    private Claim idleClaim(List<Demand> others) {
+    private ExecutorQuota idleClaim(List<ExecutorDemand> others) {
         if (!lastRival.olderThan(BEQUEST) && peers.isFirst() && others.stream().allMatch(other -> other.held() == 0)) {
             lastHeir.markIf(true);
-            return new Claim(machines, Claim.UNLIMITED);
+            return new ExecutorQuota(machines, ExecutorQuota.UNLIMITED);
         }
-        return lastQuery.olderThan(linger) && lastHeir.olderThan(linger) ? Claim.NONE : new Claim(machines, limit);
+        return lastQuery.olderThan(linger) && lastHeir.olderThan(linger)
+                ? ExecutorQuota.NONE
+                : new ExecutorQuota(machines, limit);
     }
 
-    private void observe(boolean busy, List<Demand> others) {
+    private void observe(boolean busy, List<ExecutorDemand> others) {
         int held = held();
         lastArrival.markIf(held > mine.held());
         lastIdle.markIf(!busy);
-        mine = new Demand(name, busy, held, held == 0 ? mine.coresEach() : master.cores() / held);
+        mine = new ExecutorDemand(name, busy, held, held == 0 ? mine.coresEach() : master.cores() / held);
 
-        List<Demand> all = Stream.concat(Stream.of(mine), others.stream()).toList();
-        coresEach = Math.max(1, all.stream().mapToInt(Demand::coresEach).max().orElseThrow());
+        List<ExecutorDemand> all =
+                Stream.concat(Stream.of(mine), others.stream()).toList();
+        coresEach = Math.max(
+                1, all.stream().mapToInt(ExecutorDemand::coresEach).max().orElseThrow());
         // A peer's word is a moment old, so an executor on the move may be counted twice.
-        int seen = Math.min(all.stream().mapToInt(Demand::held).sum(), Math.max(configuredMachines, held));
+        int seen = Math.min(all.stream().mapToInt(ExecutorDemand::held).sum(), Math.max(configuredMachines, held));
         awaitsFirstExecutor &= seen == 0 && limit > 0;
         boolean starting = all.stream().anyMatch(one -> one.busy() && one.held() == 0);
         lastWhole.markIf(seen >= machines || seen == 0 || starting);
@@ -184,7 +190,7 @@ public final class ExecutorPool implements Workers {
     }
 
     /** Lets the newest executors go, once no query runs. */
-    private void shrinkTo(int share, List<Demand> others, Desk desk) {
+    private void shrinkTo(int share, List<ExecutorDemand> others, ServerContext desk) {
         lastWithinShare.markIf(mine.held() <= share);
         boolean draining = mine.held() > share
                 && drainPolicy.drains(lastWithinShare.age(), desk.admission().running(), others);

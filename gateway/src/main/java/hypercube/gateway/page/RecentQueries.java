@@ -3,7 +3,7 @@ package hypercube.gateway.page;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hypercube.gateway.Json;
-import hypercube.gateway.query.Query;
+import hypercube.gateway.query.TrackedQuery;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -16,12 +16,12 @@ public final class RecentQueries {
     private RecentQueries() {}
 
     /** @param queries in the order of their arrival */
-    public static String html(List<Query> queries) {
+    public static String html(List<TrackedQuery> queries) {
         long startMillis = (queries.isEmpty() ? Instant.now() : queries.get(0).arrived()).toEpochMilli();
         ObjectNode night = Json.tree(Map.of("started_epoch_millis", startMillis, "seconds", 0));
         ArrayNode entries = night.putArray("queries");
         ReportPage page = new ReportPage(queries.size());
-        for (Query query : queries) {
+        for (TrackedQuery query : queries) {
             ObjectNode report = Json.tree(query.fields(query.state()));
             long arrivedMillis = query.arrived().toEpochMilli();
             double seconds = query.elapsed().toMillis() / 1e3;

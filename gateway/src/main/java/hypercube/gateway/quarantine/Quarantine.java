@@ -2,7 +2,7 @@ package hypercube.gateway.quarantine;
 
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import hypercube.gateway.Setting;
+import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.quarantine.QuarantineEntry.Verdict;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -56,18 +56,18 @@ public final class Quarantine {
 
     public Quarantine(SparkConf conf, Path folder) {
         this.folder = new QuarantineFolder(folder);
-        term = Setting.QUARANTINE.duration(conf);
-        longestWait = Setting.QUEUE_WAIT.duration(conf);
+        term = GatewaySetting.QUARANTINE.duration(conf);
+        longestWait = GatewaySetting.QUEUE_WAIT.duration(conf);
         var http = HttpClient.newBuilder()
                 .version(HttpClient.Version.HTTP_1_1)
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .build();
-        String password = Setting.SUPERVISOR_PASSWORD.find(conf).orElse("");
-        Duration timeout = Setting.PATIENCE.duration(conf).dividedBy(5);
+        String password = GatewaySetting.SUPERVISOR_PASSWORD.find(conf).orElse("");
+        Duration timeout = GatewaySetting.PATIENCE.duration(conf).dividedBy(5);
         supervisors = Splitter.on(',')
                 .trimResults()
                 .omitEmptyStrings()
-                .splitToStream(Setting.SUPERVISORS.find(conf).orElse(""))
+                .splitToStream(GatewaySetting.SUPERVISORS.find(conf).orElse(""))
                 .map(address -> new SupervisorClient(http, address, password, timeout))
                 .toList();
         var pings = Executors.newScheduledThreadPool(

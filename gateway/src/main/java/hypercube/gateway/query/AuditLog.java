@@ -45,8 +45,8 @@ public final class AuditLog {
         return why;
     }
 
-    void started(Query query) {
-        Request request = query.request();
+    void started(TrackedQuery query) {
+        QuerySubmission request = query.request();
         var details = details(query);
         details.put("text", request.text());
         try {
@@ -56,8 +56,8 @@ public final class AuditLog {
         }
     }
 
-    void ended(Query query) {
-        Request request = query.request();
+    void ended(TrackedQuery query) {
+        QuerySubmission request = query.request();
         var details = details(query);
         details.put("seconds", query.elapsed().toMillis() / 1e3);
         details.put("estimated_rows", query.report().estimate().rows());
@@ -68,7 +68,7 @@ public final class AuditLog {
         writeIfPossible(request.user().name(), request.action(), query.state().word(), details);
     }
 
-    private static Map<String, Object> details(Query query) {
+    private static Map<String, Object> details(TrackedQuery query) {
         var details = new LinkedHashMap<String, Object>();
         details.put("id", query.request().id());
         details.put("analyst", query.request().group());

@@ -1,11 +1,11 @@
 package hypercube.gateway.server;
 
-import hypercube.gateway.Setting;
-import hypercube.gateway.callers.Callers;
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.connections.HalfOpenConnectionReaper;
 import hypercube.gateway.internals.ConnectService;
 import hypercube.gateway.quarantine.Quarantine;
-import hypercube.gateway.query.Desk;
-import hypercube.store.disk.Locations;
+import hypercube.gateway.query.ServerContext;
+import hypercube.store.disk.LocationParser;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -16,16 +16,16 @@ import org.apache.spark.SparkContext;
 import org.sparkproject.connect.grpc.Server;
 import org.sparkproject.connect.grpc.netty.NettyServerBuilder;
 
-/** Spark's Connect service behind our own listener, which has TLS and a {@link Door}. */
+/** Spark's Connect service behind our own listener, which has TLS and a {@link AuthInterceptor}. */
 final class ConnectServer {
     private static final int MAX_REQUEST_BYTES = 128 << 20;
     private static final int PING_SECONDS = 30;
 
     private ConnectServer() {}
 
-    static Server start(SparkContext spark, Desk desk) throws IOException {
+    static Server start(SparkContext spark, ServerContext desk) throws IOException {
         SparkConf conf = desk.conf();
-        var address = new InetSocketAddress(Setting.HOST.text(conf), Setting.PORT.count(conf));
+        var address = new InetSocketAddress(GatewaySetting.HOST.text(conf), GatewaySetting.PORT.count(conf));
         var server = NettyServerBuilder.forAddress(address)
                 .maxInboundMessageSize(MAX_REQUEST_BYTES)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
@@ -33,19 +33,20 @@ final class ConnectServer {
                 .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
                 .addService(ConnectService.start(spark));
-        Setting.QUARANTINE_FOLDER
+        GatewaySetting.QUARANTINE_FOLDER
                 .find(conf)
-                .ifPresent(folder ->
-                        server.intercept(new QuarantineInterceptor(new Quarantine(conf, Locations.local(folder)))));
-        Setting.CALLERS_FOLDER.find(conf).ifPresent(folder -> {
-            var copy = Desk.folder(conf, "callers/" + Setting.NAME.text(conf));
-            new Callers(address, Locations.local(folder), copy, Duration.ofSeconds(PING_SECONDS)).watch(server);
+                .ifPresent(folder -> server.intercept(
+                        new QuarantineInterceptor(new Quarantine(conf, LocationParser.local(folder)))));
+        GatewaySetting.CALLERS_FOLDER.find(conf).ifPresent(folder -> {
+            var copy = ServerContext.folder(conf, "callers/" + GatewaySetting.NAME.text(conf));
+            new HalfOpenConnectionReaper(address, LocationParser.local(folder), copy, Duration.ofSeconds(PING_SECONDS))
+                    .watch(server);
         });
         // The last to be added is the first to be passed, so strangers are never noted.
-        server.intercept(new Door(desk, spark));
+        server.intercept(new AuthInterceptor(desk, spark));
         if (desk.users().isPresent()) {
             server.useTransportSecurity(
-                    new File(Setting.TLS_CERTIFICATE.text(conf)), new File(Setting.TLS_KEY.text(conf)));
+                    new File(GatewaySetting.TLS_CERTIFICATE.text(conf)), new File(GatewaySetting.TLS_KEY.text(conf)));
         }
         return server.build().start();
     }

@@ -68,7 +68,7 @@ record QuarantineInterceptor(Quarantine quarantine) implements ServerInterceptor
         try {
             return Optional.of(quarantine.enter(query.hash()));
         } catch (CodedException refusal) {
-            Door.refuse(call, refusal);
+            AuthInterceptor.refuse(call, refusal);
         } catch (InterruptedException stopping) {
             Thread.currentThread().interrupt();
             call.close(Status.UNAVAILABLE, new Metadata());

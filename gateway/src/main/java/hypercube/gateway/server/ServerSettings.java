@@ -1,7 +1,7 @@
 package hypercube.gateway.server;
 
+import hypercube.gateway.heartbeat.HeartbeatPlugin;
 import hypercube.gateway.internals.ConnectService;
-import hypercube.gateway.pulse.PulsePlugin;
 import java.util.Map;
 import org.apache.spark.SparkConf;
 
@@ -35,7 +35,7 @@ final class ServerSettings {
         TIME_OUTS.forEach(conf::setIfMissing);
         CONNECT.forEach(conf::setIfMissing);
         if (!conf.get("spark.master", "local").startsWith("local")) {
-            conf.set("spark.plugins", PulsePlugin.class.getName() + "," + conf.get("spark.plugins", ""));
+            conf.set("spark.plugins", HeartbeatPlugin.class.getName() + "," + conf.get("spark.plugins", ""));
         }
         // Spark would count an executor that has hung up as alive for 5 s, in the hope of hearing why it died.
         return ConnectService.hideListener(conf)

@@ -4,11 +4,11 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.sun.net.httpserver.HttpServer;
+import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
-import hypercube.gateway.Setting;
-import hypercube.gateway.executors.Demand;
-import hypercube.gateway.query.Desk;
-import hypercube.gateway.query.Query;
+import hypercube.gateway.executors.ExecutorDemand;
+import hypercube.gateway.query.ServerContext;
+import hypercube.gateway.query.TrackedQuery;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
@@ -25,9 +25,11 @@ final class StatusServer {
     private StatusServer() {}
 
     /** @param notReady why the gateway cannot serve now; empty if it can */
-    static void start(Desk desk, Supplier<Demand> demand, Supplier<Optional<String>> notReady) throws IOException {
+    static void start(ServerContext desk, Supplier<ExecutorDemand> demand, Supplier<Optional<String>> notReady)
+            throws IOException {
         SparkConf conf = desk.conf();
-        var http = HttpServer.create(new InetSocketAddress(Setting.HOST.text(conf), Setting.HTTP_PORT.count(conf)), 0);
+        var http = HttpServer.create(
+                new InetSocketAddress(GatewaySetting.HOST.text(conf), GatewaySetting.HTTP_PORT.count(conf)), 0);
         serve(
                 http,
                 "/ready",
@@ -52,10 +54,10 @@ final class StatusServer {
         });
     }
 
-    private static String metrics(Desk desk) {
+    private static String metrics(ServerContext desk) {
         return desk.totals().prometheus()
-                + gauge("queries_running", desk.queries().count(Query.State.RUNNING))
-                + gauge("queries_queued", desk.queries().count(Query.State.QUEUED))
+                + gauge("queries_running", desk.queries().count(TrackedQuery.State.RUNNING))
+                + gauge("queries_queued", desk.queries().count(TrackedQuery.State.QUEUED))
                 + gauge("executors", desk.workers().held())
                 + gauge("machines", desk.workers().machines())
                 + gauge(

@@ -1,6 +1,6 @@
 package hypercube.gateway.sql;
 
-import hypercube.gateway.Setting;
+import hypercube.gateway.GatewaySetting;
 import hypercube.spark.HypercubeExtension;
 import hypercube.store.catalog.OneVersionExtension;
 import hypercube.store.catalog.VersionCatalog;
@@ -41,7 +41,8 @@ public final class DriverSettings {
 
     public static SparkConf addTo(SparkConf conf) {
         DEFAULTS.forEach(conf::setIfMissing);
-        VersionCatalog.settings(Setting.STORE.text(conf), GatewayCatalog.class).forEach(conf::set);
+        VersionCatalog.settings(GatewaySetting.STORE.text(conf), GatewayCatalog.class)
+                .forEach(conf::set);
         String ours = Stream.of(OneVersionExtension.class, HypercubeExtension.class, GatewayExtension.class)
                 .map(Class::getName)
                 .collect(Collectors.joining(","));

@@ -1,7 +1,7 @@
 package hypercube.gateway.sql;
 
-import static hypercube.gateway.access.Role.ANALYST;
-import static hypercube.gateway.access.Role.OPERATOR;
+import static hypercube.gateway.access.UserRole.ANALYST;
+import static hypercube.gateway.access.UserRole.OPERATOR;
 import static hypercube.gateway.sql.Procedure.optional;
 import static hypercube.gateway.sql.Procedure.required;
 import static org.apache.spark.sql.types.DataTypes.BinaryType;
@@ -9,7 +9,7 @@ import static org.apache.spark.sql.types.DataTypes.IntegerType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
-import hypercube.gateway.Disk;
+import hypercube.gateway.GatewayFiles;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.FileNotFoundException;
@@ -74,39 +74,39 @@ final class FileProcedures {
         };
     }
 
-    private static Answer fetch(Call call) throws IOException {
+    private static ProcedureResult fetch(ProcedureCall call) throws IOException {
         var spool = call.desk().spool();
-        return Answer.row("bytes BINARY", (Object)
+        return ProcedureResult.row("bytes BINARY", (Object)
                 spool.fetch(call.user().name(), call.text("id"), call.need("part", Integer.class), offset(call)));
     }
 
-    private static Answer release(Call call) throws IOException {
+    private static ProcedureResult release(ProcedureCall call) throws IOException {
         call.desk().spool().release(call.user().name(), call.text("id"));
-        return Answer.row("id STRING", call.text("id"));
+        return ProcedureResult.row("id STRING", call.text("id"));
     }
 
-    private static Answer upload(Call call) throws IOException {
+    private static ProcedureResult upload(ProcedureCall call) throws IOException {
         Path file = call.desk().spool().upload(call.text("name"), offset(call), call.need("bytes", byte[].class));
-        return Answer.row("url STRING", file.toString());
+        return ProcedureResult.row("url STRING", file.toString());
     }
 
-    private static Answer save(Call call) throws IOException {
+    private static ProcedureResult save(ProcedureCall call) throws IOException {
         Path file = call.place("url");
-        Disk.replace(file, call.text("text"));
-        return Answer.row("url STRING", file.toString());
+        GatewayFiles.replace(file, call.text("text"));
+        return ProcedureResult.row("url STRING", file.toString());
     }
 
-    private static Answer recall(Call call) throws IOException {
+    private static ProcedureResult recall(ProcedureCall call) throws IOException {
         String text;
         try {
-            text = new String(Disk.read(call.place("url"), 0, MAX_NOTE_BYTES), StandardCharsets.UTF_8);
+            text = new String(GatewayFiles.read(call.place("url"), 0, MAX_NOTE_BYTES), StandardCharsets.UTF_8);
         } catch (FileNotFoundException e) {
             text = null;
         }
-        return Answer.row("text STRING", text);
+        return ProcedureResult.row("text STRING", text);
     }
 
-    private static long offset(Call call) {
+    private static long offset(ProcedureCall call) {
         return call.number("offset", 0, 0, Long.MAX_VALUE);
     }
 }

@@ -10,7 +10,7 @@ public final class GatewayExtension implements SparkSessionExtensionsProvider {
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
         extensions.injectParser((session, parser) -> new GatewayParser((SparkSession) session, parser));
-        extensions.injectPlanNormalizationRule(session -> new AnswerWithoutWorkers());
+        extensions.injectPlanNormalizationRule(session -> new LocalProcedureResultRule());
         return BoxedUnit.UNIT;
     }
 }

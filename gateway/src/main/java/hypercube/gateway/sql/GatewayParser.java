@@ -2,7 +2,7 @@ package hypercube.gateway.sql;
 
 import hypercube.gateway.access.StatementGuard;
 import hypercube.gateway.access.User;
-import hypercube.gateway.query.Desk;
+import hypercube.gateway.query.ServerContext;
 import hypercube.store.error.CodedException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -97,7 +97,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
     }
 
     private <T> T checked(T parsed) {
-        Desk desk = Desk.current();
+        ServerContext desk = ServerContext.current();
         User user = desk.caller(session);
         try {
             if (!user.mayDoAnything()) {

@@ -1,8 +1,8 @@
 package hypercube.gateway.sql;
 
-import hypercube.gateway.Failure;
-import hypercube.gateway.access.Role;
-import hypercube.gateway.query.Desk;
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.access.UserRole;
+import hypercube.gateway.query.ServerContext;
 import hypercube.store.error.CodedException;
 import java.util.Iterator;
 import java.util.List;
@@ -21,11 +21,11 @@ import org.apache.spark.sql.types.StructType;
  *
  * @param role the least role that may call it
  */
-record Procedure(String name, String description, Role role, List<ProcedureParameter> parameters, Body body)
+record Procedure(String name, String description, UserRole role, List<ProcedureParameter> parameters, Body body)
         implements UnboundProcedure {
 
     interface Body {
-        Answer answer(Call call) throws Exception;
+        ProcedureResult answer(ProcedureCall call) throws Exception;
     }
 
     static ProcedureParameter required(String name, DataType type) {
@@ -43,17 +43,17 @@ record Procedure(String name, String description, Role role, List<ProcedureParam
         return new Bound(this);
     }
 
-    private Answer answer(InternalRow arguments) {
-        Desk desk = Desk.current();
+    private ProcedureResult answer(InternalRow arguments) {
+        ServerContext desk = ServerContext.current();
         var session = SparkSession.active();
-        var call = new Call(desk, session, desk.caller(session), this, arguments);
-        if (role == Role.OPERATOR && !call.user().mayDoAnything()) {
+        var call = new ProcedureCall(desk, session, desk.caller(session), this, arguments);
+        if (role == UserRole.OPERATOR && !call.user().mayDoAnything()) {
             throw desk.audit().refused(call.user().name(), name, call.user().forbidden("call " + name));
         }
         try {
             return body.answer(call);
         } catch (Exception e) {
-            throw e instanceof CodedException coded ? coded : Failure.of(e).exception(e);
+            throw e instanceof CodedException coded ? coded : CodedFailure.of(e).exception(e);
         }
     }
 

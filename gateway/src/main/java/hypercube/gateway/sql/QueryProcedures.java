@@ -1,19 +1,19 @@
 package hypercube.gateway.sql;
 
-import static hypercube.gateway.access.Role.ANALYST;
+import static hypercube.gateway.access.UserRole.ANALYST;
 import static hypercube.gateway.sql.Procedure.optional;
 import static hypercube.gateway.sql.Procedure.required;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.apache.spark.sql.types.DataTypes.IntegerType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
-import hypercube.core.report.Estimate;
+import hypercube.core.report.QueryEstimate;
 import hypercube.gateway.Json;
-import hypercube.gateway.query.Query;
-import hypercube.gateway.query.Run;
-import hypercube.gateway.result.Preview;
-import hypercube.gateway.result.Publication;
-import hypercube.gateway.result.Result;
+import hypercube.gateway.query.QueryLifecycle;
+import hypercube.gateway.query.TrackedQuery;
+import hypercube.gateway.result.ParquetResult;
+import hypercube.gateway.result.ResultPreview;
+import hypercube.gateway.result.ResultPublisher;
 import hypercube.spark.Hypercube;
 import java.util.List;
 import org.apache.hadoop.fs.Path;
@@ -65,91 +65,96 @@ final class QueryProcedures {
                                     ? publish(call, run, query)
                                     : handOver(call, run, query))));
 
-    private interface Body {
-        Answer answer(Call call, Run run, Dataset<Row> query) throws Exception;
+    private interface QueryBody {
+        ProcedureResult answer(ProcedureCall call, QueryLifecycle run, Dataset<Row> query) throws Exception;
     }
 
     private QueryProcedures() {}
 
     /** Mistakes are found before the query waits for anything, and its version is settled once. */
-    private static Procedure.Body withQuery(Body body) {
+    private static Procedure.Body withQuery(QueryBody body) {
         return call -> call.tracked(
                 call.text("sql"),
                 run -> run.onOneVersion(() -> {
-                    Dataset<Row> query = QueryText.analyse(call.session(), call.text("sql"));
+                    Dataset<Row> query = QueryAnalyzer.analyse(call.session(), call.text("sql"));
                     run.query().note("columns", List.of(query.columns()));
                     return body.answer(call, run, query);
                 }));
     }
 
-    private static Answer check(Call call) throws Exception {
-        Dataset<Row> query = QueryText.analyse(call.session(), call.text("sql"));
+    private static ProcedureResult check(ProcedureCall call) throws Exception {
+        Dataset<Row> query = QueryAnalyzer.analyse(call.session(), call.text("sql"));
         if (call.flag("expect")) {
             call.desk().workers().expect();
-            Run.onlyPlanning(call.session().sparkContext(), () -> Hypercube.expect(query));
+            QueryLifecycle.onlyPlanning(call.session().sparkContext(), () -> Hypercube.expect(query));
         }
-        return Answer.row("columns STRING", query.schema().toDDL());
+        return ProcedureResult.row("columns STRING", query.schema().toDDL());
     }
 
-    private static Answer explain(Call call, Run run, Dataset<Row> query) throws Exception {
+    private static ProcedureResult explain(ProcedureCall call, QueryLifecycle run, Dataset<Row> query)
+            throws Exception {
         run.admit();
-        Estimate estimate = Hypercube.explain(query);
+        QueryEstimate estimate = Hypercube.explain(query);
         var fields = estimate.fields();
         run.query().fact("version").ifPresent(version -> fields.put("version", version));
-        return Answer.row("estimate STRING, text STRING", Json.write(fields), estimate.text());
+        return ProcedureResult.row("estimate STRING, text STRING", Json.write(fields), estimate.text());
     }
 
-    private static Answer explainAnalyze(Call call, Run run, Dataset<Row> query) throws Exception {
+    private static ProcedureResult explainAnalyze(ProcedureCall call, QueryLifecycle run, Dataset<Row> query)
+            throws Exception {
         preview(run, query, 0);
-        return Answer.row(StatusProcedures.REPORT_COLUMNS, report(run), ReportText.of(run.query()));
+        return ProcedureResult.row(StatusProcedures.REPORT_COLUMNS, report(run), ReportFormatter.of(run.query()));
     }
 
-    private static Answer show(Call call, Run run, Dataset<Row> query) throws Exception {
-        Preview preview = preview(run, query, (int) call.number("max_rows", 1000, 0, MAX_SHOWN_ROWS));
-        return new Answer(query.schema(), preview.first().toArray(InternalRow[]::new));
+    private static ProcedureResult show(ProcedureCall call, QueryLifecycle run, Dataset<Row> query) throws Exception {
+        ResultPreview preview = preview(run, query, (int) call.number("max_rows", 1000, 0, MAX_SHOWN_ROWS));
+        return new ProcedureResult(query.schema(), preview.first().toArray(InternalRow[]::new));
     }
 
-    private static Answer publish(Call call, Run run, Dataset<Row> query) throws Exception {
+    private static ProcedureResult publish(ProcedureCall call, QueryLifecycle run, Dataset<Row> query)
+            throws Exception {
         Path out = call.place("out");
         run.query().note("out", out.toString());
-        try (var publication = new Publication(out)) {
-            Result result = result(run, query, publication.scratch());
+        try (var publication = new ResultPublisher(out)) {
+            ParquetResult result = result(run, query, publication.scratch());
             publication.publish(result, report(run));
-            return Answer.row(RUN_COLUMNS, report(run), null);
+            return ProcedureResult.row(RUN_COLUMNS, report(run), null);
         }
     }
 
-    private static Answer handOver(Call call, Run run, Dataset<Row> query) throws Exception {
+    private static ProcedureResult handOver(ProcedureCall call, QueryLifecycle run, Dataset<Row> query)
+            throws Exception {
         var spool = call.desk().spool();
         String id = run.query().request().id();
         Path scratch = spool.scratch(call.user().name(), id);
         try {
-            Result result = result(run, query, scratch);
+            ParquetResult result = result(run, query, scratch);
             spool.keep(call.user().name(), id, result);
-            return Answer.row(RUN_COLUMNS, report(run), result.head());
+            return ProcedureResult.row(RUN_COLUMNS, report(run), result.head());
         } catch (Exception failure) {
             spool.discard(scratch);
             throw failure;
         }
     }
 
-    private static Preview preview(Run run, Dataset<Row> query, int maxRows) throws InterruptedException {
+    private static ResultPreview preview(QueryLifecycle run, Dataset<Row> query, int maxRows)
+            throws InterruptedException {
         run.admit();
-        Preview preview = Preview.of(query, maxRows);
+        ResultPreview preview = ResultPreview.of(query, maxRows);
         run.query().note("result_rows", preview.rows());
         return preview;
     }
 
-    private static Result result(Run run, Dataset<Row> query, Path scratch) throws Exception {
+    private static ParquetResult result(QueryLifecycle run, Dataset<Row> query, Path scratch) throws Exception {
         run.admit();
-        Result result = Result.of(query, scratch);
+        ParquetResult result = ParquetResult.of(query, scratch);
         run.query().failIfStopped();
         run.query().note("result_rows", result.rows());
         run.query().note("parts", result.parts().size());
         return result;
     }
 
-    private static String report(Run run) {
-        return Json.write(run.query().fields(Query.State.COMPLETE));
+    private static String report(QueryLifecycle run) {
+        return Json.write(run.query().fields(TrackedQuery.State.COMPLETE));
     }
 }

@@ -1,14 +1,14 @@
 package hypercube.gateway.sql;
 
-import static hypercube.gateway.access.Role.ANALYST;
+import static hypercube.gateway.access.UserRole.ANALYST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.apache.spark.sql.catalyst.util.QuotingUtils.quoteIdentifier;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import com.google.common.hash.Hashing;
-import hypercube.gateway.access.SessionSettings;
-import hypercube.gateway.internals.Engine;
+import hypercube.gateway.access.SessionSettingsGuard;
+import hypercube.gateway.internals.SparkInternals;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeMap;
@@ -48,10 +48,10 @@ final class SessionProcedures {
 
     private SessionProcedures() {}
 
-    private static Answer state(Call call) {
+    private static ProcedureResult state(ProcedureCall call) {
         SparkSession session = call.session();
         SessionCatalog catalog = session.sessionState().catalog();
-        return Answer.rows(
+        return ProcedureResult.rows(
                 "item STRING, digest STRING, restore ARRAY<STRING>, remove STRING",
                 Stream.of(
                                 settings(call),
@@ -64,13 +64,13 @@ final class SessionProcedures {
     }
 
     /** Only those that differ from the gateway's own, and that the caller may set. */
-    private static Stream<Row> settings(Call call) {
+    private static Stream<Row> settings(ProcedureCall call) {
         return new TreeMap<>(asJava(call.session().conf().getAll()))
                 .entrySet().stream()
                         .filter(setting ->
                                 !setting.getValue().equals(call.desk().conf().get(setting.getKey(), null)))
                         .filter(setting -> call.user().mayDoAnything()
-                                || SessionSettings.maySet(setting.getKey(), setting.getValue()))
+                                || SessionSettingsGuard.maySet(setting.getKey(), setting.getValue()))
                         .map(setting -> value(
                                 "setting " + setting.getKey(),
                                 List.of("SET %s=%s"
@@ -89,7 +89,7 @@ final class SessionProcedures {
     }
 
     private static Stream<Row> variables(SparkSession session) {
-        return Engine.variables(session).stream().map(SessionProcedures::variable);
+        return SparkInternals.variables(session).stream().map(SessionProcedures::variable);
     }
 
     private static Row variable(VariableDefinition variable) {

@@ -1,16 +1,16 @@
 package hypercube.gateway.sql;
 
-import static hypercube.gateway.access.Role.ANALYST;
+import static hypercube.gateway.access.UserRole.ANALYST;
 import static hypercube.gateway.sql.Procedure.optional;
 import static hypercube.gateway.sql.Procedure.required;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
-import hypercube.core.report.Estimate;
+import hypercube.core.report.QueryEstimate;
+import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
-import hypercube.gateway.Setting;
-import hypercube.gateway.query.Desk;
-import hypercube.gateway.query.Query;
+import hypercube.gateway.query.ServerContext;
+import hypercube.gateway.query.TrackedQuery;
 import hypercube.spark.Hypercube;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -64,58 +64,60 @@ final class StatusProcedures {
 
     private StatusProcedures() {}
 
-    private static Answer status(Call call) throws InterruptedException {
+    private static ProcedureResult status(ProcedureCall call) throws InterruptedException {
         var wait = Duration.ofMillis(call.number("wait_millis", 0, 0, MAX_WAIT_MILLIS));
         Optional<String> id = call.find("id", String.class);
-        Optional<Query> query = id.isPresent()
+        Optional<TrackedQuery> query = id.isPresent()
                 ? call.desk().queries().await(call.user().name(), id.get(), wait)
                 : call.desk().queries().latest(call.session().sessionUUID());
         if (query.isEmpty()) {
-            return Answer.row(STATUS_COLUMNS, "unknown", "unknown", 0.0, null, null);
+            return ProcedureResult.row(STATUS_COLUMNS, "unknown", "unknown", 0.0, null, null);
         }
-        Query.Status status = query.get().awaitStatus(wait);
-        return Answer.row(
+        TrackedQuery.Status status = query.get().awaitStatus(wait);
+        return ProcedureResult.row(
                 STATUS_COLUMNS,
                 status.state().word(),
                 status.phase(),
                 status.progress(),
-                status.estimate().map(Estimate::fields).map(Json::write).orElse(null),
-                status.estimate().map(Estimate::text).orElse(null));
+                status.estimate().map(QueryEstimate::fields).map(Json::write).orElse(null),
+                status.estimate().map(QueryEstimate::text).orElse(null));
     }
 
-    private static Answer report(Call call) throws InterruptedException {
+    private static ProcedureResult report(ProcedureCall call) throws InterruptedException {
         Optional<String> id = call.find("id", String.class);
-        Optional<Query> found = id.isPresent()
+        Optional<TrackedQuery> found = id.isPresent()
                 ? call.desk().queries().find(call.user().name(), id.get())
                 : call.desk().queries().latest(call.session().sessionUUID());
         if (found.isPresent()) {
-            Query query = found.get();
+            TrackedQuery query = found.get();
             query.awaitEnd(ENDING);
-            return Answer.row(REPORT_COLUMNS, Json.write(query.fields(query.state())), ReportText.of(query));
+            return ProcedureResult.row(
+                    REPORT_COLUMNS, Json.write(query.fields(query.state())), ReportFormatter.of(query));
         }
         return Hypercube.latestReport(call.session())
                 .filter(any -> id.isEmpty())
-                .map(report -> Answer.row(REPORT_COLUMNS, Json.write(report.fields()), ReportText.of(report)))
+                .map(report ->
+                        ProcedureResult.row(REPORT_COLUMNS, Json.write(report.fields()), ReportFormatter.of(report)))
                 .orElseThrow(() -> new CodedException(
                         ErrorCode.BAD_OPTION,
                         id.map("This gateway remembers no query '%s' of yours."::formatted)
                                 .orElse("This session has run no query lately.")));
     }
 
-    private static Answer cancel(Call call) {
+    private static ProcedureResult cancel(ProcedureCall call) {
         String caller = call.user().name();
         String owner = call.find("owner", String.class).orElse(caller);
         if (!owner.equals(caller) && !call.user().mayDoAnything()) {
             throw call.desk().audit().refused(caller, "cancel", call.user().forbidden("cancel another's query"));
         }
-        Optional<Query> query =
-                call.desk().queries().find(owner, call.text("id")).filter(Query::live);
+        Optional<TrackedQuery> query =
+                call.desk().queries().find(owner, call.text("id")).filter(TrackedQuery::live);
         query.ifPresent(live -> live.stop(ErrorCode.CANCELLED, "The query was cancelled by " + caller + "."));
-        return Answer.row("cancelled BOOLEAN", query.isPresent());
+        return ProcedureResult.row("cancelled BOOLEAN", query.isPresent());
     }
 
-    private static Answer queries(Call call) {
-        return Answer.rows(
+    private static ProcedureResult queries(ProcedureCall call) {
+        return ProcedureResult.rows(
                 "id STRING, owner STRING, analyst STRING, action STRING, phase STRING, progress DOUBLE,"
                         + " seconds DOUBLE, estimated_rows BIGINT, text STRING",
                 call.desk().queries().live().stream()
@@ -132,18 +134,21 @@ final class StatusProcedures {
                                 query.status().phase(),
                                 query.status().progress(),
                                 query.elapsed().toMillis() / 1e3,
-                                query.status().estimate().map(Estimate::rows).orElse(null),
+                                query.status()
+                                        .estimate()
+                                        .map(QueryEstimate::rows)
+                                        .orElse(null),
                                 query.request().text()))
                         .toList());
     }
 
-    private static Answer gateway(Desk desk) {
-        return Answer.row(
+    private static ProcedureResult gateway(ServerContext desk) {
+        return ProcedureResult.row(
                 "name STRING, executors INT, running INT, queued INT, machines INT, cores INT",
-                Setting.NAME.text(desk.conf()),
+                GatewaySetting.NAME.text(desk.conf()),
                 desk.workers().held(),
-                desk.queries().count(Query.State.RUNNING),
-                desk.queries().count(Query.State.QUEUED),
+                desk.queries().count(TrackedQuery.State.RUNNING),
+                desk.queries().count(TrackedQuery.State.QUEUED),
                 desk.workers().machines(),
                 desk.workers().cores());
     }

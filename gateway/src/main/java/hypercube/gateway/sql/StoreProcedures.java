@@ -1,7 +1,7 @@
 package hypercube.gateway.sql;
 
-import static hypercube.gateway.access.Role.ANALYST;
-import static hypercube.gateway.access.Role.OPERATOR;
+import static hypercube.gateway.access.UserRole.ANALYST;
+import static hypercube.gateway.access.UserRole.OPERATOR;
 import static hypercube.gateway.sql.Procedure.optional;
 import static hypercube.gateway.sql.Procedure.required;
 import static org.apache.spark.sql.types.DataTypes.BooleanType;
@@ -12,16 +12,16 @@ import static org.apache.spark.sql.types.DataTypes.createArrayType;
 import static org.apache.spark.sql.types.DataTypes.createMapType;
 
 import com.google.common.collect.Maps;
-import hypercube.store.Expiry;
-import hypercube.store.Generator;
-import hypercube.store.Load;
-import hypercube.store.Retention;
+import hypercube.store.ExpiryResult;
+import hypercube.store.LoadSpec;
+import hypercube.store.ReferenceDataGenerator;
+import hypercube.store.RetentionPolicy;
 import hypercube.store.Store;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.catalog.VersionScope;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
-import hypercube.store.version.Version;
+import hypercube.store.version.LoadVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,9 +87,9 @@ final class StoreProcedures {
 
     private StoreProcedures() {}
 
-    private static Answer load(Call call) {
-        var load = new Load(
-                call.flag("append") ? Load.Mode.APPEND : Load.Mode.REPLACE,
+    private static ProcedureResult load(ProcedureCall call) {
+        var load = new LoadSpec(
+                call.flag("append") ? LoadSpec.Mode.APPEND : LoadSpec.Mode.REPLACE,
                 call.find("key", String.class),
                 sources(call));
         String text = load.sources().stream()
@@ -100,13 +100,13 @@ final class StoreProcedures {
             long version = store(call).load(call.session(), load).number();
             run.query().note("version", version);
             VersionScope.unsettle(call.session().sparkContext());
-            return Answer.row("version BIGINT", version);
+            return ProcedureResult.row("version BIGINT", version);
         });
     }
 
-    private static List<Load.Source> sources(Call call) {
+    private static List<LoadSpec.Source> sources(ProcedureCall call) {
         MapData tables = call.need("tables", MapData.class);
-        var sources = new ArrayList<Load.Source>();
+        var sources = new ArrayList<LoadSpec.Source>();
         for (int i = 0; i < tables.numElements(); i++) {
             String table = tables.keyArray().getUTF8String(i).toString();
             Object[] paths = tables.valueArray().isNullAt(i)
@@ -115,24 +115,24 @@ final class StoreProcedures {
             if (paths.length == 0 || Arrays.asList(paths).contains(null)) {
                 throw call.bad("tables", "needs paths for " + table);
             }
-            Stream.of(paths).forEach(path -> sources.add(new Load.Source(table, path.toString())));
+            Stream.of(paths).forEach(path -> sources.add(new LoadSpec.Source(table, path.toString())));
         }
         return sources;
     }
 
-    private static Answer generate(Call call) {
+    private static ProcedureResult generate(ProcedureCall call) {
         long transfers = call.need("transfers", Long.class);
         long seed = call.need("seed", Long.class);
         return call.tracked(transfers + " transfers to " + call.text("out"), run -> {
             run.admit();
-            return Answer.row(
+            return ProcedureResult.row(
                     "tables MAP<STRING, BIGINT>",
-                    Generator.generate(call.session(), transfers, seed, call.text("out")));
+                    ReferenceDataGenerator.generate(call.session(), transfers, seed, call.text("out")));
         });
     }
 
-    private static Answer versions(Call call) {
-        return Answer.rows(
+    private static ProcedureResult versions(ProcedureCall call) {
+        return ProcedureResult.rows(
                 "version BIGINT, published TIMESTAMP, key STRING, tables MAP<STRING, BIGINT>",
                 store(call).versions().stream()
                         .map(version -> RowFactory.create(
@@ -143,39 +143,39 @@ final class StoreProcedures {
                         .toList());
     }
 
-    private static Answer pin(Call call) {
+    private static ProcedureResult pin(ProcedureCall call) {
         long version = call.find("version", Long.class)
-                .or(() -> store(call).latest().map(Version::number))
+                .or(() -> store(call).latest().map(LoadVersion::number))
                 .orElseThrow(() -> new CodedException(ErrorCode.UNKNOWN_VERSION, "Nothing has been loaded yet."));
         store(call).keep(version, pinName(call), Duration.ofHours(call.number("hours", 24, 1, MAX_PIN_HOURS)));
         call.session().conf().set(VersionCatalog.VERSION, version);
         VersionScope.unsettle(call.session().sparkContext());
-        return Answer.row("version BIGINT", version);
+        return ProcedureResult.row("version BIGINT", version);
     }
 
-    private static Answer unpin(Call call) {
+    private static ProcedureResult unpin(ProcedureCall call) {
         store(call).release(pinName(call));
         call.session().conf().unset(VersionCatalog.VERSION);
         VersionScope.unsettle(call.session().sparkContext());
-        return Answer.row("unpinned BOOLEAN", true);
+        return ProcedureResult.row("unpinned BOOLEAN", true);
     }
 
     /** A pin with a name of its own can be renewed or let go from another session, on any gateway. */
-    private static String pinName(Call call) {
+    private static String pinName(ProcedureCall call) {
         return call.user().name() + "/"
                 + call.find("name", String.class).orElse(call.session().sessionUUID());
     }
 
-    private static Answer expire(Call call) {
+    private static ProcedureResult expire(ProcedureCall call) {
         var age = Duration.ofHours(call.number("older_than_hours", 0, 0, Integer.MAX_VALUE));
-        Expiry expiry = store(call).expire(new Retention(call.need("keep", Integer.class), age));
+        ExpiryResult expiry = store(call).expire(new RetentionPolicy(call.need("keep", Integer.class), age));
         call.desk().audit().did(call.user().name(), "expire", Map.of("versions", expiry.expired()));
-        return Answer.rows(
+        return ProcedureResult.rows(
                 "version BIGINT",
                 expiry.expired().stream().map(RowFactory::create).toList());
     }
 
-    private static Store store(Call call) {
+    private static Store store(ProcedureCall call) {
         return VersionCatalog.of(call.session()).store();
     }
 }

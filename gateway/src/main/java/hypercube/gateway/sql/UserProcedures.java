@@ -1,16 +1,16 @@
 package hypercube.gateway.sql;
 
-import static hypercube.gateway.access.Role.ANALYST;
-import static hypercube.gateway.access.Role.OPERATOR;
+import static hypercube.gateway.access.UserRole.ANALYST;
+import static hypercube.gateway.access.UserRole.OPERATOR;
 import static hypercube.gateway.sql.Procedure.optional;
 import static hypercube.gateway.sql.Procedure.required;
 import static org.apache.spark.sql.types.DataTypes.IntegerType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
-import hypercube.gateway.Setting;
+import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.User;
-import hypercube.gateway.access.Users;
+import hypercube.gateway.access.UserRegistry;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
@@ -60,7 +60,7 @@ final class UserProcedures {
 
     private UserProcedures() {}
 
-    private static Answer add(Call call) throws IOException {
+    private static ProcedureResult add(ProcedureCall call) throws IOException {
         var conf = call.desk().conf();
         String name = call.text("name");
         User usual = switch (call.find("role", String.class).orElse("analyst")) {
@@ -69,29 +69,29 @@ final class UserProcedures {
                 new User(
                         name,
                         ANALYST,
-                        Setting.ANALYST_QUERIES.count(conf),
-                        Long.parseLong(Setting.ANALYST_ROWS.text(conf)));
+                        GatewaySetting.ANALYST_QUERIES.count(conf),
+                        Long.parseLong(GatewaySetting.ANALYST_ROWS.text(conf)));
             default -> throw call.bad("role", "must be 'analyst' or 'operator'");
         };
         User user = limited(call, usual);
         String token = users(call).add(user);
         audit(call, user);
-        return Answer.row("token STRING", token);
+        return ProcedureResult.row("token STRING", token);
     }
 
-    private static Answer limit(Call call) throws IOException {
+    private static ProcedureResult limit(ProcedureCall call) throws IOException {
         User user = users(call).change(call.text("name"), old -> limited(call, old));
         audit(call, user);
         return describe(call, List.of(user));
     }
 
-    private static Answer revoke(Call call) throws IOException {
+    private static ProcedureResult revoke(ProcedureCall call) throws IOException {
         User user = users(call).revoke(call.text("name"));
         audit(call, user);
         return describe(call, List.of(user));
     }
 
-    private static User limited(Call call, User user) {
+    private static User limited(ProcedureCall call, User user) {
         return new User(
                 user.name(),
                 user.role(),
@@ -99,12 +99,12 @@ final class UserProcedures {
                 call.number("estimated_rows", user.estimatedRows(), 0, Long.MAX_VALUE));
     }
 
-    private static void audit(Call call, User subject) {
+    private static void audit(ProcedureCall call, User subject) {
         call.desk().audit().did(call.user().name(), call.procedure().name(), Map.of("subject", subject));
     }
 
-    private static Answer describe(Call call, List<User> users) {
-        return Answer.rows(
+    private static ProcedureResult describe(ProcedureCall call, List<User> users) {
+        return ProcedureResult.rows(
                 "name STRING, role STRING, queries INT, estimated_rows BIGINT, results STRING",
                 users.stream()
                         .map(user -> RowFactory.create(
@@ -116,10 +116,11 @@ final class UserProcedures {
                         .toList());
     }
 
-    private static Users users(Call call) {
+    private static UserRegistry users(ProcedureCall call) {
         return call.desk()
                 .users()
                 .orElseThrow(() -> new CodedException(
-                        ErrorCode.BAD_OPTION, "This gateway has no users, since " + Setting.SECURE.key() + " is off."));
+                        ErrorCode.BAD_OPTION,
+                        "This gateway has no users, since " + GatewaySetting.SECURE.key() + " is off."));
     }
 }

@@ -2,8 +2,8 @@ package hypercube.gateway.watchdog;
 
 import static java.util.stream.Collectors.joining;
 
-import hypercube.gateway.internals.Master;
-import hypercube.gateway.query.Query;
+import hypercube.gateway.internals.SparkMasterClient;
+import hypercube.gateway.query.TrackedQuery;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;
@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A stalled gateway's queries, executors and threads, as a file for the operator. */
-record StallDump(Path folder, Supplier<List<Query>> queries, Master master) {
+record StallDump(Path folder, Supplier<List<TrackedQuery>> queries, SparkMasterClient master) {
     private static final String PREFIX = "gateway-stall-";
     private static final int KEPT = 10;
     private static final int SECONDS_FOR_LOCKS = 5;
@@ -65,7 +65,7 @@ record StallDump(Path folder, Supplier<List<Query>> queries, Master master) {
                 .join();
     }
 
-    private static String describe(Query query) {
+    private static String describe(TrackedQuery query) {
         var request = query.request();
         return "%s of %s: %s, %s%s, for %d s: %s"
                 .formatted(

@@ -1,11 +1,11 @@
 package hypercube.gateway.watchdog;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import hypercube.gateway.ExitCode;
-import hypercube.gateway.Setting;
-import hypercube.gateway.internals.Master;
-import hypercube.gateway.query.Desk;
-import hypercube.gateway.query.Query;
+import hypercube.gateway.GatewayExitCode;
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.internals.SparkMasterClient;
+import hypercube.gateway.query.ServerContext;
+import hypercube.gateway.query.TrackedQuery;
 import hypercube.spark.Hypercube;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,13 +32,13 @@ public final class Watchdog {
         this.dump = dump;
     }
 
-    public static Watchdog start(SparkContext spark, Desk desk) {
-        int looks =
-                (int) Math.max(1, Setting.STALL_TIMEOUT.duration(desk.conf()).dividedBy(BETWEEN_LOOKS));
-        var folder = Path.of(Setting.DUMP_FOLDER.find(desk.conf()).orElse(System.getProperty("java.io.tmpdir")));
+    public static Watchdog start(SparkContext spark, ServerContext desk) {
+        int looks = (int)
+                Math.max(1, GatewaySetting.STALL_TIMEOUT.duration(desk.conf()).dividedBy(BETWEEN_LOOKS));
+        var folder = Path.of(GatewaySetting.DUMP_FOLDER.find(desk.conf()).orElse(System.getProperty("java.io.tmpdir")));
         var watchdog = new Watchdog(
                 new StallDetector(probes(spark, desk), looks),
-                new StallDump(folder, desk.queries()::live, new Master(spark)));
+                new StallDump(folder, desk.queries()::live, new SparkMasterClient(spark)));
         var thread = new Thread(watchdog::watch, "watchdog");
         thread.setDaemon(true);
         thread.start();
@@ -50,8 +50,8 @@ public final class Watchdog {
         return symptom.filter(seen -> seen.share() >= UNREADY_SHARE).map(StallDetector.Symptom::what);
     }
 
-    static Map<String, Runnable> probes(SparkContext spark, Desk desk) {
-        var master = new Master(spark);
+    static Map<String, Runnable> probes(SparkContext spark, ServerContext desk) {
+        var master = new SparkMasterClient(spark);
         var probes = new HashMap<>(Hypercube.liveness(spark, () -> master.hasJobs() || everyQueryIsHeldBack(desk))
                 .probes());
         probes.put("the gateway's admission", () -> {
@@ -62,11 +62,11 @@ public final class Watchdog {
     }
 
     /** A query that plans, waits for storage or sends its result is not held back, and may be what the others wait for. */
-    private static boolean everyQueryIsHeldBack(Desk desk) {
-        List<Query> admitted = desk.queries().live().stream()
-                .filter(query -> query.state() == Query.State.RUNNING)
+    private static boolean everyQueryIsHeldBack(ServerContext desk) {
+        List<TrackedQuery> admitted = desk.queries().live().stream()
+                .filter(query -> query.state() == TrackedQuery.State.RUNNING)
                 .toList();
-        return !admitted.isEmpty() && admitted.stream().allMatch(Query::isHeldBack);
+        return !admitted.isEmpty() && admitted.stream().allMatch(TrackedQuery::isHeldBack);
     }
 
     private void watch() {
@@ -79,7 +79,7 @@ public final class Watchdog {
             // Not through the logger, whose lock may be among those that are stuck. Its supervisor quotes this line.
             System.err.printf("Error: the gateway has stalled: %s. %s%n", what, dumpInTime(what));
         } finally {
-            Runtime.getRuntime().halt(ExitCode.STALLED);
+            Runtime.getRuntime().halt(GatewayExitCode.STALLED);
         }
     }
 

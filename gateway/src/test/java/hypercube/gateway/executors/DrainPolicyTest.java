@@ -8,8 +8,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class DrainPolicyTest {
-    private static final List<Demand> STARVING = List.of(new Demand("b", true, 0, 0));
-    private static final List<Demand> WORKING = List.of(new Demand("b", true, 1, 4));
+    private static final List<ExecutorDemand> STARVING = List.of(new ExecutorDemand("b", true, 0, 0));
+    private static final List<ExecutorDemand> WORKING = List.of(new ExecutorDemand("b", true, 1, 4));
 
     private final DrainPolicy policy = new DrainPolicy(ofSeconds(60));
 

@@ -4,11 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.core.report.BlockEstimate;
-import hypercube.core.report.BlockEstimate.AtomEstimate;
-import hypercube.core.report.BlockReport;
-import hypercube.core.report.Estimate;
-import hypercube.core.report.Report;
+import hypercube.core.report.JoinEstimate;
+import hypercube.core.report.JoinEstimate.AtomEstimate;
+import hypercube.core.report.JoinReport;
+import hypercube.core.report.QueryEstimate;
+import hypercube.core.report.QueryReport;
 import hypercube.gateway.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,7 +82,7 @@ class ReportPageTest {
             double seconds = 5 + 60 * Math.pow(random.nextDouble(), 3);
             lanes[0] += seconds;
             String name = number == 3 ? HOSTILE : "analyst-%d/%d".formatted(number % 400, number);
-            Report report = ring(number, startMillis, random);
+            QueryReport report = ring(number, startMillis, random);
             page.add(name, Json.tree(report.fields()));
             Map<String, Object> run = new HashMap<>(report.fields());
             run.keySet().retainAll(List.of("estimated_rows", "shuffled_rows", "other_rows"));
@@ -114,7 +114,7 @@ class ReportPageTest {
     }
 
     /** Query 7 has one hot cell, and loses an executor. */
-    private static Report ring(int number, long startMillis, Random random) {
+    private static QueryReport ring(int number, long startMillis, Random random) {
         int length = 3 + number % 6;
         long cellRows = number == 7 ? 50_000 : (long) Math.pow(10, 2 + 5 * random.nextDouble());
         List<AtomEstimate> atoms = IntStream.range(0, length)
@@ -123,10 +123,10 @@ class ReportPageTest {
         List<Long> rows = IntStream.range(0, CELLS)
                 .mapToObj(cell -> (long) (cellRows * (number == 7 && cell == 99 ? 3 : 1 + random.nextGaussian() / 25)))
                 .toList();
-        var estimate = new BlockEstimate(
+        var estimate = new JoinEstimate(
                 2000, CELLS, Map.of("v0", 18, "v1", 18), atoms, CELLS * cellRows, cellRows, 1L << 40, 0, 1, List.of());
-        var lost = new BlockReport.Event(startMillis + 2000, "Executor 12 was lost");
-        var ledger = new BlockReport(
+        var lost = new JoinReport.Event(startMillis + 2000, "Executor 12 was lost");
+        var ledger = new JoinReport(
                 2000,
                 1,
                 rows.stream().mapToLong(Long::longValue).sum(),
@@ -135,6 +135,6 @@ class ReportPageTest {
                 rows.stream().map(each -> each / 50 + random.nextInt(400)).toList(),
                 Map.of("survey", 900L, "plan", 40L, "shuffle", 2000L, "join", 4000L),
                 number == 7 ? List.of(lost) : List.of());
-        return new Report(new Estimate(List.of(estimate), List.of(), List.of()), List.of(ledger), 0, 0);
+        return new QueryReport(new QueryEstimate(List.of(estimate), List.of(), List.of()), List.of(ledger), 0, 0);
     }
 }

@@ -3,10 +3,10 @@ package hypercube.gateway.page;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.gateway.access.SessionSettings;
-import hypercube.gateway.client.Sessions;
+import hypercube.gateway.access.SessionSettingsGuard;
+import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.internals.WebTab;
-import hypercube.gateway.query.Desk;
+import hypercube.gateway.query.ServerContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,14 +31,14 @@ class WebTabTest {
     @Test
     void aRealQueryAppearsInSparksWebUi(@TempDir Path home) throws Exception {
         SETTINGS.forEach(System::setProperty);
-        SparkSession session = Sessions.embedded(home);
+        SparkSession session = SessionFactory.embedded(home);
         try {
             WebTab.attach(
                     session.sparkContext(),
-                    () -> RecentQueries.html(Desk.current().queries().all()));
+                    () -> RecentQueries.html(ServerContext.current().queries().all()));
             session.conf().set("spark.hypercube.workers", 27);
-            session.conf().set(SessionSettings.DEADLINE, System.currentTimeMillis() + 3_600_000);
-            Sessions.call(session, "CALL run(:sql)", Map.of("sql", TRIANGLE));
+            session.conf().set(SessionSettingsGuard.DEADLINE, System.currentTimeMillis() + 3_600_000);
+            SessionFactory.call(session, "CALL run(:sql)", Map.of("sql", TRIANGLE));
 
             String tab = Chromium.render(session.sparkContext().uiWebUrl().get() + "/hypercube/", "web-tab", home);
             assertTrue(tab.contains("href=\"/jobs/\"") && tab.contains("href=\"/hypercube/\""));

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.gateway.Setting;
+import hypercube.gateway.GatewaySetting;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.nio.file.Files;
@@ -85,7 +85,7 @@ class QuarantineTest {
     }
 
     private Quarantine start() {
-        return new Quarantine(new SparkConf(false).set(Setting.QUEUE_WAIT.key(), "10ms"), folder);
+        return new Quarantine(new SparkConf(false).set(GatewaySetting.QUEUE_WAIT.key(), "10ms"), folder);
     }
 
     private Quarantine crashAndRestart() throws Exception {

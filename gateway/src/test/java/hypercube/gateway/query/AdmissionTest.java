@@ -6,15 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.gateway.access.Role;
 import hypercube.gateway.access.User;
+import hypercube.gateway.access.UserRole;
 import hypercube.store.error.CodedException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
     private static final User NIGHT = User.operator("night");
-    private static final User ANN = new User("ann", Role.ANALYST, 1, 1);
+    private static final User ANN = new User("ann", UserRole.ANALYST, 1, 1);
 
     @Test
     void aNewcomerGetsTheNextSlotAheadOfABacklog() {

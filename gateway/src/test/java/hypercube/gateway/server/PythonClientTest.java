@@ -33,7 +33,7 @@ class PythonClientTest {
                 "@../jvm.options",
                 "@" + classPath,
                 "-Xmx2g",
-                Gateway.class.getName());
+                GatewayServer.class.getName());
         var builder = new ProcessBuilder(command).redirectErrorStream(true);
         builder.environment().put("GATEWAY_COMMAND", Json.write(gateway));
         Process process = builder.start();

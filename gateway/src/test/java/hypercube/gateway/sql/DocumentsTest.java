@@ -2,10 +2,10 @@ package hypercube.gateway.sql;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import hypercube.gateway.Setting;
-import hypercube.gateway.access.Role;
-import hypercube.gateway.access.SessionSettings;
-import hypercube.spark.Settings;
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.access.SessionSettingsGuard;
+import hypercube.gateway.access.UserRole;
+import hypercube.spark.HypercubeSettings;
 import hypercube.store.catalog.VersionCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,11 +19,11 @@ class DocumentsTest {
     @Test
     void theSessionsSettingsAreCurrent() throws IOException {
         String version = row(code(VersionCatalog.VERSION), "`latest`", "yes", "The load version that queries read.");
-        Stream<String> engine = Settings.all().stream()
+        Stream<String> engine = HypercubeSettings.all().stream()
                 .map(setting -> row(
                         code(setting.name()),
                         code(setting.defaultValue()),
-                        SessionSettings.isChangeable(setting.name()) ? "yes" : "no",
+                        SessionSettingsGuard.isChangeable(setting.name()) ? "yes" : "no",
                         setting.doc()));
         assertTable(
                 "settings.md",
@@ -36,7 +36,7 @@ class DocumentsTest {
         assertTable(
                 "settings.md",
                 "| Setting | Default | |",
-                Stream.of(Setting.values())
+                Stream.of(GatewaySetting.values())
                         .map(setting -> row(code(setting.key()), code(setting.fallback()), setting.doc())));
     }
 
@@ -48,7 +48,7 @@ class DocumentsTest {
                 GatewayCatalog.PROCEDURES.values().stream()
                         .map(procedure -> row(
                                 code(signature(procedure)),
-                                procedure.role() == Role.OPERATOR ? "operators" : "all",
+                                procedure.role() == UserRole.OPERATOR ? "operators" : "all",
                                 procedure.description())));
     }
 

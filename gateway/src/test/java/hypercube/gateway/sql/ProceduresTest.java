@@ -6,11 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import hypercube.gateway.Failure;
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
-import hypercube.gateway.Setting;
-import hypercube.gateway.client.Sessions;
-import hypercube.gateway.query.Desk;
+import hypercube.gateway.client.SessionFactory;
+import hypercube.gateway.query.ServerContext;
 import hypercube.store.error.ErrorCode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -46,7 +46,7 @@ class ProceduresTest {
     @BeforeAll
     static void load() throws IOException {
         System.setProperty("spark.master", "local[2]");
-        session = Sessions.embedded(home);
+        session = SessionFactory.embedded(home);
         String edges = Files.writeString(home.resolve("edges.csv"), "src,dst\n1,2\n2,3\n3,1\n3,4\n")
                 .toString();
         assertEquals(
@@ -70,8 +70,8 @@ class ProceduresTest {
         Path out = home.resolve("published/ring");
         Map<String, String> arguments =
                 Map.of("sql", TRIANGLE, "out", out.toUri().toString());
-        JsonNode report =
-                json(Sessions.call(session, "CALL run(:sql, :out)", arguments).get(0));
+        JsonNode report = json(
+                SessionFactory.call(session, "CALL run(:sql, :out)", arguments).get(0));
 
         assertEquals("complete", report.get("status").asText());
         assertEquals(2, report.get("version").asLong());
@@ -115,7 +115,7 @@ class ProceduresTest {
             assertEquals(0, session.sql("CALL expire(keep => 1)").count());
             assertEquals(
                     3,
-                    Sessions.call(session, "CALL show(:sql)", Map.of("sql", TRIANGLE))
+                    SessionFactory.call(session, "CALL show(:sql)", Map.of("sql", TRIANGLE))
                             .size());
             assertEquals(
                     1,
@@ -130,7 +130,7 @@ class ProceduresTest {
 
     @Test
     void mistakesAreBadInputWithTheirPosition() {
-        Failure misspelt = failure("CALL check(:sql)", Map.of("sql", "SELECT\n scr FROM edges"));
+        CodedFailure misspelt = failure("CALL check(:sql)", Map.of("sql", "SELECT\n scr FROM edges"));
         assertEquals(ErrorCode.BAD_SQL, misspelt.code());
         assertTrue(misspelt.message().matches(".*`src`.*line 2 pos 1"), misspelt.message());
         assertTrue(failure("CALL check('SELEC 1')", Map.of()).message().contains("line 1 pos 0"));
@@ -199,8 +199,8 @@ class ProceduresTest {
 
     @Test
     void withTooFewWorkersQueriesAndLoadsAreRefused() {
-        SparkConf conf = Desk.current().conf();
-        conf.set(Setting.MIN_WORKERS.key(), "2").set(Setting.WORKER_WAIT.key(), "0s");
+        SparkConf conf = ServerContext.current().conf();
+        conf.set(GatewaySetting.MIN_WORKERS.key(), "2").set(GatewaySetting.WORKER_WAIT.key(), "0s");
         try {
             assertEquals(
                     ErrorCode.TOO_FEW_WORKERS,
@@ -208,7 +208,7 @@ class ProceduresTest {
             assertEquals(
                     3, failure("CALL load(map('t', array('t.csv')))", Map.of()).exitCode());
         } finally {
-            conf.remove(Setting.MIN_WORKERS.key()).remove(Setting.WORKER_WAIT.key());
+            conf.remove(GatewaySetting.MIN_WORKERS.key()).remove(GatewaySetting.WORKER_WAIT.key());
         }
     }
 
@@ -222,14 +222,14 @@ class ProceduresTest {
     }
 
     private static Row row(String sql, String name, Object value) {
-        return Sessions.call(session, sql, Map.of(name, value)).get(0);
+        return SessionFactory.call(session, sql, Map.of(name, value)).get(0);
     }
 
     private static JsonNode json(Row row) {
         return Json.read(row.getString(0), JsonNode.class);
     }
 
-    private static Failure failure(String sql, Map<String, ?> arguments) {
-        return Failure.of(assertThrows(Exception.class, () -> Sessions.call(session, sql, arguments)));
+    private static CodedFailure failure(String sql, Map<String, ?> arguments) {
+        return CodedFailure.of(assertThrows(Exception.class, () -> SessionFactory.call(session, sql, arguments)));
     }
 }

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.base.Throwables;
-import hypercube.gateway.Setting;
+import hypercube.gateway.GatewaySetting;
 import java.io.File;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -62,7 +62,7 @@ class ShortFilesTest {
             var conf = new SparkConf()
                     .setMaster("local[1]")
                     .set("spark.ui.enabled", "false")
-                    .set(Setting.STORE.key(), folder + "/store")
+                    .set(GatewaySetting.STORE.key(), folder + "/store")
                     .set("spark.hadoop.fs.hdfs.impl.disable.cache", "true")
                     .set("spark.hadoop.dfs.client.failover.max.attempts", "0")
                     .set("spark.hadoop.dfs.client.retry.max.attempts", "0")

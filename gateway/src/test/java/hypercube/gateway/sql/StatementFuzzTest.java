@@ -1,14 +1,14 @@
 package hypercube.gateway.sql;
 
-import hypercube.fuzzing.Campaign;
-import hypercube.gateway.Failure;
-import hypercube.gateway.Setting;
+import hypercube.fuzzing.FuzzCampaign;
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.FunctionGuard;
-import hypercube.gateway.access.Role;
 import hypercube.gateway.access.User;
-import hypercube.gateway.access.Users;
-import hypercube.gateway.query.Desk;
-import hypercube.gateway.query.Workers;
+import hypercube.gateway.access.UserRegistry;
+import hypercube.gateway.access.UserRole;
+import hypercube.gateway.query.AvailableExecutors;
+import hypercube.gateway.query.ServerContext;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
@@ -30,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
  * under test admits no query, so everything runs up to where Spark's jobs would begin.
  */
 public class StatementFuzzTest {
-    private static final User ANN = new User("ann", Role.ANALYST, 1, 1);
+    private static final User ANN = new User("ann", UserRole.ANALYST, 1, 1);
     private static final Pattern OURS = Pattern.compile("(?is)\\s*(CALL|EXPLAIN\\s+ANALYZE)\\s.*|SELECT.*rings\\(.*");
     private static final Pattern FOR_OPERATORS = Pattern.compile("(?s)CALL (upload|load|expire|\\w+_user)\\(.*");
     private static final Pattern WAITS = Pattern.compile("(?is).*status.*[1-9].*");
@@ -44,7 +44,7 @@ public class StatementFuzzTest {
         for (String seed : Files.readAllLines(Path.of("src/test/resources/statements.sql"))) {
             Files.writeString(Files.createTempFile(corpus, "seed", ""), seed);
         }
-        new Campaign(getClass(), corpus, 5000, 3072)
+        new FuzzCampaign(getClass(), corpus, 5000, 3072)
                 .run(
                         "--target_args=" + folder,
                         "--custom_hook_includes=hypercube.**",
@@ -59,22 +59,22 @@ public class StatementFuzzTest {
                 .set("spark.log.level", "OFF")
                 .set("spark.sql.runSQLOnFiles", "false")
                 .set("spark.sql.parser.manageParserCaches", "true")
-                .set(Setting.STORE.key(), folder[0] + "/store")
-                .set(Setting.QUERIES.key(), "0")
-                .set(Setting.QUEUE_WAIT.key(), "0s");
+                .set(GatewaySetting.STORE.key(), folder[0] + "/store")
+                .set(GatewaySetting.QUERIES.key(), "0")
+                .set(GatewaySetting.QUEUE_WAIT.key(), "0s");
         new FunctionGuard(what -> new CodedException(ErrorCode.FORBIDDEN, what)).install();
         session = SparkSession.builder().config(DriverSettings.addTo(conf)).create();
-        var users = new Users(Desk.folder(conf, "users"), "unused");
+        var users = new UserRegistry(ServerContext.folder(conf, "users"), "unused");
         users.add(ANN);
-        Desk.open(session.sparkContext(), new Workers.Local(1), Optional.of(users));
-        session.conf().set(Desk.CALLER, "admin");
+        ServerContext.open(session.sparkContext(), new AvailableExecutors.Local(1), Optional.of(users));
+        session.conf().set(ServerContext.CALLER, "admin");
         session.sql("CREATE TEMPORARY VIEW edges AS SELECT id AS src, id AS dst FROM range(3)");
     }
 
     public static void fuzzerTestOneInput(byte[] bytes) throws Throwable {
         String sql = new String(bytes, StandardCharsets.UTF_8);
         boolean operator = FOR_OPERATORS.matcher(sql).matches() && !sql.contains(ANN.name());
-        session.conf().set(Desk.CALLER, operator ? "admin" : ANN.name());
+        session.conf().set(ServerContext.CALLER, operator ? "admin" : ANN.name());
         try {
             if (OURS.matcher(sql).matches() && !WAITS.matcher(sql).matches()) {
                 session.sql(sql);
@@ -82,7 +82,7 @@ public class StatementFuzzTest {
                 session.sessionState().sqlParser().parsePlan(sql);
             }
         } catch (Exception thrown) {
-            if (Failure.of(thrown).code() == ErrorCode.FAILED && beganWithUs(thrown)) {
+            if (CodedFailure.of(thrown).code() == ErrorCode.FAILED && beganWithUs(thrown)) {
                 throw thrown;
             }
         }

@@ -6,13 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
-import hypercube.gateway.client.Sessions;
-import hypercube.gateway.internals.Master;
-import hypercube.gateway.query.Desk;
-import hypercube.gateway.query.Query;
-import hypercube.gateway.query.Request;
-import hypercube.gateway.query.Run;
-import hypercube.spark.Watches;
+import hypercube.gateway.client.SessionFactory;
+import hypercube.gateway.internals.SparkMasterClient;
+import hypercube.gateway.query.QueryLifecycle;
+import hypercube.gateway.query.QuerySubmission;
+import hypercube.gateway.query.ServerContext;
+import hypercube.gateway.query.TrackedQuery;
+import hypercube.spark.QueryStatsRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,9 +65,9 @@ class StallDetectorTest {
     @BeforeAll
     static void start() {
         System.setProperty("spark.master", "local[2]");
-        session = Sessions.embedded(home);
+        session = SessionFactory.embedded(home);
         spark = session.sparkContext();
-        probes = Watchdog.probes(spark, Desk.current());
+        probes = Watchdog.probes(spark, ServerContext.current());
         UDF0<Integer> block = () -> {
             block();
             return 1;
@@ -109,8 +109,8 @@ class StallDetectorTest {
     void aQueryThatIsBusyOnTheDriverIsNoStall() throws Exception {
         clients.submit(() -> show("SELECT block() FROM VALUES (1)"));
         blocked.await();
-        assertEquals(1, Desk.current().queries().count(Query.State.RUNNING));
-        assertFalse(new Master(spark).hasJobs());
+        assertEquals(1, ServerContext.current().queries().count(TrackedQuery.State.RUNNING));
+        assertFalse(new SparkMasterClient(spark).hasJobs());
         assertNoStall();
     }
 
@@ -154,13 +154,14 @@ class StallDetectorTest {
 
     @Test
     void theAdmissionsLockIsHeld() throws Exception {
-        clients.execute(() -> blockHolding(Desk.current().admission()));
+        clients.execute(() -> blockHolding(ServerContext.current().admission()));
         assertStall("the gateway's admission");
     }
 
     @Test
     void theLockThatTheEnginesEndpointNeedsIsHeld() throws Exception {
-        clients.execute(() -> blockHolding(hypercube.spark.round.Desk.of(spark).traffic()));
+        clients.execute(() ->
+                blockHolding(hypercube.spark.driver.DriverRuntime.of(spark).traffic()));
         assertStall("the engine's endpoint");
     }
 
@@ -187,10 +188,13 @@ class StallDetectorTest {
     void everyQueryIsHeldBackAndNoneRuns() throws Exception {
         clients.submit(() -> {
             var classic = (org.apache.spark.sql.classic.SparkSession) session;
-            var user = Desk.current().caller(classic);
-            var run = new Run(Desk.current(), classic, new Request("held", user, "all", "run", "SELECT 42", false));
+            var user = ServerContext.current().caller(classic);
+            var run = new QueryLifecycle(
+                    ServerContext.current(),
+                    classic,
+                    new QuerySubmission("held", user, "all", "run", "SELECT 42", false));
             run.admit();
-            Watches.current(classic).get().audience().heldBack(() -> {
+            QueryStatsRegistry.current(classic).get().audience().heldBack(() -> {
                 block();
                 return null;
             });
@@ -248,11 +252,13 @@ class StallDetectorTest {
     }
 
     private static Object show(String sql) {
-        return Sessions.call(session, "CALL show(:sql)", Map.of("sql", sql));
+        return SessionFactory.call(session, "CALL show(:sql)", Map.of("sql", sql));
     }
 
     private static String dump() throws Exception {
-        return Files.readString(new StallDump(home, Desk.current().queries()::live, new Master(spark)).write("a test"));
+        return Files.readString(
+                new StallDump(home, ServerContext.current().queries()::live, new SparkMasterClient(spark))
+                        .write("a test"));
     }
 
     /** Other probes may be stuck behind the same fault, so only the one that is named is asked. */

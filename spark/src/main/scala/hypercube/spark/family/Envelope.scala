@@ -1,7 +1,7 @@
 package hypercube.spark.family
 
-import hypercube.spark.columns.Words
-import hypercube.spark.recognise.{Block, Outline}
+import hypercube.spark.codegen.WordTypes
+import hypercube.spark.recognise.{CanonicalJoin, MultiJoin}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.util.TypeUtils
 import org.apache.spark.sql.types.StringType
@@ -12,7 +12,7 @@ import org.apache.spark.sql.types.StringType
  * Each of its conditions follows from a condition of every member. So it misses no tuple, however the conditions were
  * paired; a poor pairing only lets more through.
  */
-private final class Envelope(val members: Seq[Outline]) {
+private final class Envelope(val members: Seq[CanonicalJoin]) {
   private val common = members.map(_.conditions.toSet).reduce(_ & _)
 
   /** What the members read of a tuple. */
@@ -20,9 +20,9 @@ private final class Envelope(val members: Seq[Outline]) {
     members.flatMap(member => (member.output ++ own(member)).flatMap(_.references)).distinct.sortBy(-_.exprId.id)
 
   /** The conditions that a member must still test. */
-  def own(member: Outline): Seq[Expression] = member.conditions.filterNot(common)
+  def own(member: CanonicalJoin): Seq[Expression] = member.conditions.filterNot(common)
 
-  def block: Block = {
+  def block: MultiJoin = {
     val byShape =
       members.map(member => own(member).reverse.map(condition => Envelope.shape(condition) -> condition).toMap)
     val first = members.head
@@ -30,18 +30,22 @@ private final class Envelope(val members: Seq[Outline]) {
       val others = byShape.tail.map(_.get(Envelope.shape(condition)))
       condition -> Option.when(others.forall(_.isDefined))((condition +: others.flatten).distinct)
     }.toMap
-    val (filters, spanning) = own(first).partition(Outline.atomsOf(_).size == 1)
+    val (filters, spanning) = own(first).partition(CanonicalJoin.atomsOf(_).size == 1)
     val loosened = first.conditions.flatMap { condition =>
       if (common(condition)) Some(condition)
-      else variants(condition).filter(filters.contains(condition) || !Outline.shareABound(_)).flatMap(Envelope.loosest)
+      else
+        variants(condition)
+          .filter(filters.contains(condition) || !CanonicalJoin.shareABound(_))
+          .flatMap(Envelope.loosest)
     }
-    val together = filters.groupBy(Outline.atomsOf).filter(_._2.size > 1).keys.toSeq.sortBy(_.head).flatMap(anyFilter)
+    val together =
+      filters.groupBy(CanonicalJoin.atomsOf).filter(_._2.size > 1).keys.toSeq.sortBy(_.head).flatMap(anyFilter)
     first.block(loosened ++ together, spanning.flatMap(variants), columns)
   }
 
   /** The loosest of each of an atom's filters may let far more through than all the members do together. */
   private def anyFilter(atom: Set[Int]): Option[Expression] = {
-    val each = members.map(own(_).filter(Outline.atomsOf(_) == atom).reduceOption(And))
+    val each = members.map(own(_).filter(CanonicalJoin.atomsOf(_) == atom).reduceOption(And))
     if (each.contains(None)) None else Envelope.anyOf(each.flatten.distinct)
   }
 }
@@ -50,8 +54,8 @@ private object Envelope {
   private val MostAlternatives = 128
 
   /** Equal for blocks that differ only in their constants, and join on the very same keys. */
-  def kinship(outline: Outline): Any = outline.snapshots -> outline.conditions.map {
-    case key @ Equality(_, _) if Outline.atomsOf(key).size > 1 => key
+  def kinship(outline: CanonicalJoin): Any = outline.snapshots -> outline.conditions.map {
+    case key @ Equality(_, _) if CanonicalJoin.atomsOf(key).size > 1 => key
     case condition => shape(condition)
   }.toSet
 
@@ -98,7 +102,7 @@ private object Envelope {
       }
       .collect {
         case (value, constants)
-            if (Words.areExact(value.dataType) || value.dataType == StringType) &&
+            if (WordTypes.areExact(value.dataType) || value.dataType == StringType) &&
               constants.forall(_.dataType == value.dataType) =>
           value -> constants.map(_.eval()).filter(_ != null)
       }

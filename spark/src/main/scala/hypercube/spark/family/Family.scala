@@ -6,10 +6,10 @@ import java.util.concurrent.locks.ReentrantLock
 import scala.collection.mutable
 import scala.util.control.NonFatal
 
-import hypercube.core.report.{JoinException, SlackExhaustedException}
-import hypercube.spark.columns.PackedRows
-import hypercube.spark.recognise.{Block, Outline, Totals}
-import hypercube.spark.round.{Audience, Tuning}
+import hypercube.core.report.{JoinException, RetryBudgetExhaustedException}
+import hypercube.spark.codegen.PackedRows
+import hypercube.spark.driver.{HypercubeConf, QueryListener}
+import hypercube.spark.recognise.{CanonicalJoin, GroupedOutput, MultiJoin}
 import hypercube.spark.scope.QueryScope
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.rdd.RDD
@@ -24,17 +24,17 @@ import org.slf4j.LoggerFactory
  * Nothing depends on this: whenever it does not pay, or fails, the members run their own rounds.
  */
 private final class Family {
-  private val waiting = mutable.ArrayBuffer.empty[Outline]
+  private val waiting = mutable.ArrayBuffer.empty[CanonicalJoin]
   private val joining = new ReentrantLock
   private var haul: Option[Haul] = None
   @volatile private var tries = Family.MostTries
 
-  private def expect(member: Outline): Unit = synchronized(waiting += member)
+  private def expect(member: CanonicalJoin): Unit = synchronized(waiting += member)
 
   /** The rounds that have yet to end, or at least to begin. */
   private def rounds: Int = synchronized(if (tries == 0) waiting.size else if (haul.isEmpty) waiting.size.min(1) else 0)
 
-  private def serve(scope: QueryScope, member: Outline, totals: Option[Totals], audience: Audience)(
+  private def serve(scope: QueryScope, member: CanonicalJoin, totals: Option[GroupedOutput], audience: QueryListener)(
       join: Envelope => Haul): Option[Seq[PackedRows]] = {
     def sift(from: Haul) = from.sift(member, totals)
     audience.heldBack(joining.lockInterruptibly())
@@ -56,7 +56,7 @@ private final class Family {
     sifted.map(_.toList)
   }
 
-  private def envelope(leader: Outline): Option[Envelope] = synchronized {
+  private def envelope(leader: CanonicalJoin): Option[Envelope] = synchronized {
     Option.when(tries > 0 && waiting.size > 1 && waiting.contains(leader)) {
       new Envelope(leader +: waiting.toSeq.diff(Seq(leader)))
     }
@@ -73,7 +73,7 @@ private final class Family {
         leader.failIfStopped()
         val why = ExceptionUtils.getRootCauseMessage(failure)
         Family.log.warn(s"A family of ${envelope.members.size} does not share this round. $why")
-        if (ExceptionUtils.indexOfType(failure, classOf[SlackExhaustedException]) < 0) tries = 0
+        if (ExceptionUtils.indexOfType(failure, classOf[RetryBudgetExhaustedException]) < 0) tries = 0
         // Rows have moved under the envelope's estimate, which would not cover a second round.
         if (failure.isInstanceOf[Haul.Lost]) {
           throw new JoinException(
@@ -93,7 +93,7 @@ private[spark] object Family {
   private val log = LoggerFactory.getLogger(classOf[Family])
   private val sessions = new WeakHashMap[SparkSession, mutable.Map[Any, Family]]
 
-  def expect(session: SparkSession, block: Block): Unit = for (outline <- Outline.of(block)) synchronized {
+  def expect(session: SparkSession, block: MultiJoin): Unit = for (outline <- CanonicalJoin.of(block)) synchronized {
     sessions
       .computeIfAbsent(session, _ => mutable.Map.empty)
       .getOrElseUpdate(Envelope.kinship(outline), new Family)
@@ -108,12 +108,12 @@ private[spark] object Family {
   def output(
       session: SparkSession,
       scope: QueryScope,
-      block: Block,
-      totals: Option[Totals],
-      tuning: Tuning,
-      audience: Audience): Option[RDD[InternalRow]] = for {
+      block: MultiJoin,
+      totals: Option[GroupedOutput],
+      tuning: HypercubeConf,
+      audience: QueryListener): Option[RDD[InternalRow]] = for {
     families <- synchronized(Option(sessions.get(session)))
-    member <- Outline.of(block)
+    member <- CanonicalJoin.of(block)
     family <- synchronized(families.get(Envelope.kinship(member)))
     tuples <- family.serve(scope, member, totals, audience)(Haul.of(session, _, tuning, audience))
   } yield {

@@ -5,9 +5,9 @@ import java.lang.ref.SoftReference
 import scala.util.Try
 import scala.util.control.NonFatal
 
-import hypercube.spark.columns.{Generated, PackedRows}
-import hypercube.spark.recognise.{Outline, Totals}
-import hypercube.spark.round.{Audience, Draft, Progress, Round, Tuning}
+import hypercube.spark.codegen.{GeneratedCode, PackedRows}
+import hypercube.spark.driver.{HypercubeConf, JoinProgress, MultiwayJoinExecution, PlannedJoin, QueryListener}
+import hypercube.spark.recognise.{CanonicalJoin, GroupedOutput}
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.TaskContext
 import org.apache.spark.rdd.RDD
@@ -20,12 +20,12 @@ import org.apache.spark.sql.types.{StructField, StructType}
  * The tuples of an envelope. They are kept on the driver, where no lost worker can touch them, and for only as long
  * as it has memory to spare.
  */
-private final class Haul(envelope: Envelope, progress: Progress, tuples: Seq[PackedRows]) {
+private final class Haul(envelope: Envelope, progress: JoinProgress, tuples: Seq[PackedRows]) {
   private val members = envelope.members.toSet
   private val kept = new SoftReference(tuples)
 
   /** Charges a query for the round, unless the estimate is more than it is allowed. Its own round may be less. */
-  def isLentTo(audience: Audience): Boolean = {
+  def isLentTo(audience: QueryListener): Boolean = {
     audience.borrow(progress)
     val isAllowed = Try(audience.announce()).isSuccess
     if (!isAllowed) audience.forget(progress)
@@ -33,12 +33,12 @@ private final class Haul(envelope: Envelope, progress: Progress, tuples: Seq[Pac
   }
 
   /** The member's output, to be computed by whoever reads it. None if the haul does not, or no longer, hold it. */
-  def sift(member: Outline, totals: Option[Totals]): Option[Iterator[PackedRows]] =
+  def sift(member: CanonicalJoin, totals: Option[GroupedOutput]): Option[Iterator[PackedRows]] =
     Option(kept.get).filter(_ => members(member)).map { all =>
       def bound(expression: Expression) = BindReferences.bindReference(expression, envelope.columns)
       val output = totals.fold(member.output)(_.ofOne(member.output)).map(bound)
-      val wanted = Generated.predicate(bound(envelope.own(member).reduceOption(And).getOrElse(Literal(true))))
-      val project = Generated.projection(output)
+      val wanted = GeneratedCode.predicate(bound(envelope.own(member).reduceOption(And).getOrElse(Literal(true))))
+      val project = GeneratedCode.projection(output)
       PackedRows.all(all.iterator.flatMap(_.rows).filter(wanted.eval).map(project), Haul.schemaOf(output))
     }
 }
@@ -65,15 +65,15 @@ private object Haul {
   final class Lost(cause: Throwable) extends RuntimeException(cause)
 
   /** The round has a scope of its own, so that it can fail without its leader, and its files go once it is gathered. */
-  def of(session: SparkSession, envelope: Envelope, tuning: Tuning, audience: Audience): Haul = {
+  def of(session: SparkSession, envelope: Envelope, tuning: HypercubeConf, audience: QueryListener): Haul = {
     val members = envelope.members.size
-    val progress = new Progress(envelope.block.round)
+    val progress = new JoinProgress(envelope.block.round)
     progress.remark(
       f"This round serves $members%,d of the night's queries, which differ only in their constants. Each is charged for all of it.")
     var rowsHaveMoved = false
     try {
       QueryScopes.of(session.sparkContext).apart { scope =>
-        val round = new Round(session, scope, envelope.block, tuning, progress, members)
+        val round = new MultiwayJoinExecution(session, scope, envelope.block, tuning, progress, members)
         val mostBytes = allowance(session, envelope, tuning, round.draft)
         val joined = round.prepare(totals = None, audience)()
         rowsHaveMoved = true
@@ -90,7 +90,7 @@ private object Haul {
   }
 
   /** The bytes that the haul may take, if the draft shows that it is worth having. */
-  private def allowance(session: SparkSession, envelope: Envelope, tuning: Tuning, draft: Draft): Long = {
+  private def allowance(session: SparkSession, envelope: Envelope, tuning: HypercubeConf, draft: PlannedJoin): Long = {
     val members = envelope.members.size
     val savedNanos = saving(session, envelope.members, tuning, draft.workNanos)
     val slots = draft.capacity.machines * draft.capacity.cores
@@ -119,14 +119,18 @@ private object Haul {
   }
 
   /** Members are surveyed one by one, until they show that all of them together would cost more than the envelope. */
-  private def saving(session: SparkSession, members: Seq[Outline], tuning: Tuning, envelopeNanos: Double): Double =
+  private def saving(
+      session: SparkSession,
+      members: Seq[CanonicalJoin],
+      tuning: HypercubeConf,
+      envelopeNanos: Double): Double =
     members.iterator
       .take(SampledMembers)
       .map { member =>
         val block = member.block(member.conditions, Nil, member.output.flatMap(_.references).distinct)
         QueryScopes
           .of(session.sparkContext)
-          .apart(new Round(session, _, block, tuning, new Progress(block.round)).draft.workNanos)
+          .apart(new MultiwayJoinExecution(session, _, block, tuning, new JoinProgress(block.round)).draft.workNanos)
       }
       .scanLeft(0.0)(_ + _)
       .zipWithIndex

@@ -1,6 +1,6 @@
 package hypercube.spark.family
 
-import hypercube.spark.columns.PackedRows
+import hypercube.spark.codegen.PackedRows
 import org.apache.spark.{Partition, SparkContext, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow

@@ -5,7 +5,7 @@ import org.apache.spark.sql.catalyst.plans.QueryPlan
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.QueryExecution
-import org.apache.spark.sql.hypercube.Plans
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.internal.SQLConf
 
 /**
@@ -13,7 +13,8 @@ import org.apache.spark.sql.internal.SQLConf
  *
  * @param written Spark's own joins, with the same columns in the same order
  */
-final case class CubeJoin(output: Seq[Attribute], block: Block, totals: Option[Totals])(val written: LogicalPlan)
+final case class CubeJoin(output: Seq[Attribute], block: MultiJoin, totals: Option[GroupedOutput])(
+    val written: LogicalPlan)
     extends LeafNode {
 
   /**
@@ -23,7 +24,7 @@ final case class CubeJoin(output: Seq[Attribute], block: Block, totals: Option[T
   def fallback(session: SparkSession): QueryExecution = {
     val settings = session.sessionState.conf.clone()
     settings.setConf(SQLConf.CONSTRAINT_PROPAGATION_ENABLED, false)
-    val execution = Plans.resume(session, Fallbacks.afterInputError(written))
+    val execution = PlanInternals.resume(session, FallbackPolicy.afterInputError(written))
     SQLConf.withExistingConf(settings)(execution.assertOptimized())
     execution
   }

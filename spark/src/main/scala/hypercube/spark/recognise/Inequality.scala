@@ -1,7 +1,7 @@
 package hypercube.spark.recognise
 
-import hypercube.core.query.{Bound, Measure}
-import hypercube.spark.columns.Words
+import hypercube.core.query.{InequalityBound, Measure}
+import hypercube.spark.codegen.WordTypes
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.types.{DecimalType, DoubleType}
 
@@ -11,7 +11,7 @@ import org.apache.spark.sql.types.{DecimalType, DoubleType}
  * @param divisor a column that must be positive for it to follow
  * @param isPlainLess whether the condition is just `x < y` of two exact columns
  */
-private final case class Inequality(excess: Linear, divisor: Option[Attribute], isPlainLess: Boolean = false) {
+private final case class Inequality(excess: LinearForm, divisor: Option[Attribute], isPlainLess: Boolean = false) {
   private val (rising, falling) = excess.terms.toSeq.partition(_._2.coefficient > 0)
   private val isSharp = excess.terms.values.forall(term => term.error < 1e-3 * term.coefficient.abs)
   private val room = excess.error - excess.constant
@@ -21,12 +21,13 @@ private final case class Inequality(excess: Linear, divisor: Option[Attribute], 
     case (Seq((low, _)), Seq((high, _))) if isSharp => (low, high)
   }
 
-  def bound(low: Measure, high: Measure): Bound = if (isPlainLess) Bound.below(low, high)
+  def bound(low: Measure, high: Measure): InequalityBound = if (isPlainLess) InequalityBound.below(low, high)
   else {
     val (x, y) = (rising.head._2, falling.head._2)
     // The low column's own error is a little slack between it and itself.
-    val itself = new Bound(low, low, 1, 0, 2 * x.error / x.coefficient)
-    itself.through(new Bound(low, high, -y.coefficient / x.coefficient, room / x.coefficient, y.error / -y.coefficient))
+    val itself = new InequalityBound(low, low, 1, 0, 2 * x.error / x.coefficient)
+    itself.through(
+      new InequalityBound(low, high, -y.coefficient / x.coefficient, room / x.coefficient, y.error / -y.coefficient))
   }
 
   /**
@@ -39,20 +40,21 @@ private final case class Inequality(excess: Linear, divisor: Option[Attribute], 
     val free = divisor.orElse(other.divisor).getOrElse(high)
     val fixed = if (free == high) low else high
     val both = Seq(excess, other.excess).map(any => any * (1 / any.terms(fixed).coefficient.abs)).map(_.rounded)
-    def term(column: Attribute) = Term(both.map(_.terms(column).coefficient).min, both.map(_.terms(column).error).max)
+    def term(column: Attribute) =
+      LinearTerm(both.map(_.terms(column).coefficient).min, both.map(_.terms(column).error).max)
     val isSameFactor = both.map(_.terms(free).coefficient).distinct.size == 1
     Inequality(
-      Linear(Map(low -> term(low), high -> term(high)), both.map(_.constant).min, both.map(_.error).max).rounded,
+      LinearForm(Map(low -> term(low), high -> term(high)), both.map(_.constant).min, both.map(_.error).max).rounded,
       if (isSameFactor) divisor.orElse(other.divisor) else Some(free)
     )
   }
 
   /** The column and the range of its words, if this bounds one exact column by a constant. */
-  def limits: Option[(Attribute, Limits)] = PartialFunction.condOpt(excess.terms.toSeq) {
-    case Seq((column, term)) if isSharp && divisor.isEmpty && Words.areExact(column.dataType) =>
+  def limits: Option[(Attribute, ValueRange)] = PartialFunction.condOpt(excess.terms.toSeq) {
+    case Seq((column, term)) if isSharp && divisor.isEmpty && WordTypes.areExact(column.dataType) =>
       val edge = room / term.coefficient
       val blur = 4 * edge.abs * term.error / term.coefficient.abs
-      column -> (if (term.coefficient > 0) Limits.atMost(edge + blur) else Limits.atLeast(edge - blur))
+      column -> (if (term.coefficient > 0) ValueRange.atMost(edge + blur) else ValueRange.atLeast(edge - blur))
   }
 }
 
@@ -73,26 +75,27 @@ private object Inequality {
     conditions.map(of).reduce((some, others) => some.flatMap(one => others.flatMap(one.or).headOption))
 
   private def less(left: Expression, right: Expression): Seq[Inequality] = {
-    val isPlain = Seq(left, right).forall(side => side.isInstanceOf[Attribute] && Words.areExact(side.dataType))
+    val isPlain = Seq(left, right).forall(side => side.isInstanceOf[Attribute] && WordTypes.areExact(side.dataType))
     atMost(left, right).map(_.copy(isPlainLess = isPlain && left.dataType == right.dataType))
   }
 
   private def atMost(left: Expression, right: Expression): Seq[Inequality] = (unwrapped(left), unwrapped(right)) match {
-    case (Abs(inner, checked), _) if checked || !Words.areIntegers(inner.dataType) =>
-      for (value <- Linear.of(inner).toSeq; limit <- Linear.of(right).toSeq; sign <- Seq(1.0, -1.0))
+    case (Abs(inner, checked), _) if checked || !WordTypes.areIntegers(inner.dataType) =>
+      for (value <- LinearForm.of(inner).toSeq; limit <- LinearForm.of(right).toSeq; sign <- Seq(1.0, -1.0))
         yield Inequality(value * sign - limit, None)
-    case (ratio: Divide, _) if Linear.constant(ratio.right).isEmpty => quotient(ratio, right, 1).toSeq
-    case (_, ratio: Divide) if Linear.constant(ratio.right).isEmpty => quotient(ratio, left, -1).toSeq
-    case _ => Linear.of(left).zip(Linear.of(right)).map { case (low, high) => Inequality(low - high, None) }.toSeq
+    case (ratio: Divide, _) if LinearForm.constant(ratio.right).isEmpty => quotient(ratio, right, 1).toSeq
+    case (_, ratio: Divide) if LinearForm.constant(ratio.right).isEmpty => quotient(ratio, left, -1).toSeq
+    case _ =>
+      LinearForm.of(left).zip(LinearForm.of(right)).map { case (low, high) => Inequality(low - high, None) }.toSeq
   }
 
   /** From `sign * x / y <= sign * limit`. */
   private def quotient(ratio: Divide, limit: Expression, sign: Double): Option[Inequality] = for {
-    x <- Linear.of(ratio.left)
-    y <- Linear.of(ratio.right)
+    x <- LinearForm.of(ratio.left)
+    y <- LinearForm.of(ratio.right)
     (divisor, term) <- y.terms.headOption
     if y.terms.size == 1 && y.constant == 0 && term.coefficient > 0 && isExactCopy(ratio.right)
-    edge <- Linear.constant(limit) if edge.abs < 1e9
+    edge <- LinearForm.constant(limit) if edge.abs < 1e9
   } yield {
     val quantum = ratio.dataType match {
       case decimal: DecimalType => math.pow(10, -decimal.scale.toDouble)
@@ -115,8 +118,8 @@ private object Inequality {
 
   private def isWidening(cast: Cast): Boolean = (cast.child.dataType, cast.dataType) match {
     case (from: DecimalType, to: DecimalType) => to.scale >= from.scale
-    case (from, to) if Words.areIntegers(from) =>
-      !Words.areFloating(to) && Cast.canUpCast(from, to) && Linear.of(cast).isDefined
+    case (from, to) if WordTypes.areIntegers(from) =>
+      !WordTypes.areFloating(to) && Cast.canUpCast(from, to) && LinearForm.of(cast).isDefined
     case _ => false
   }
 }

@@ -2,7 +2,7 @@ package hypercube.spark.recognise
 
 import java.util.concurrent.atomic.AtomicBoolean
 
-import hypercube.spark.columns.PackedRows
+import hypercube.spark.codegen.PackedRows
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -11,11 +11,11 @@ import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.QueryPlan
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.hypercube.{Plans, ReplicatedRdd}
+import org.apache.spark.sql.hypercube.{PlanInternals, ReplicatedRdd}
 
 /** A part of a query that is computed once, by the first of its readers to run, and stored for them all. */
 final class SharedSubplan(session: SparkSession, val plan: LogicalPlan) {
-  private val execution = Plans.resume(session, plan)
+  private val execution = PlanInternals.resume(session, plan)
 
   def optimised: LogicalPlan = execution.optimizedPlan
 

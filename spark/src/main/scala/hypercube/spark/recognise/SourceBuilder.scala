@@ -2,21 +2,22 @@ package hypercube.spark.recognise
 
 import scala.collection.mutable
 
-import hypercube.core.tile.Range
-import hypercube.spark.columns.{Filters, Made, Selection, Words}
+import hypercube.core.tile.RangeFilter
+import hypercube.spark.codegen.{AtomFilters, ComputedColumn, SourceSelection, WordTypes}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 
 /** Collects what the atoms over one base need of it. All expressions are over the base's columns. */
 private final class SourceBuilder(val base: LogicalPlan) {
-  private val columns = mutable.ArrayBuffer.empty[Made]
+  private val columns = mutable.ArrayBuffer.empty[ComputedColumn]
   private val indexes = mutable.Map.empty[Any, Int]
   private val filters = mutable.SortedMap.empty[Int, Seq[Expression]]
-  private val derived = mutable.Map.empty[Int, Seq[(Attribute, Limits)]].withDefaultValue(Nil)
+  private val derived = mutable.Map.empty[Int, Seq[(Attribute, ValueRange)]].withDefaultValue(Nil)
 
   /** The number of the column with this value, which the atom will be shipped with. */
   def column(atom: Int, value: Expression): Int = {
-    val index = indexes.getOrElseUpdate(Equivalence.key(value), columns.addOne(Made(value, 0, Nil)).size - 1)
+    val index =
+      indexes.getOrElseUpdate(PlanEquivalence.key(value), columns.addOne(ComputedColumn(value, 0, Nil)).size - 1)
     columns(index) = columns(index).copy(users = columns(index).users | 1L << atom)
     index
   }
@@ -26,36 +27,39 @@ private final class SourceBuilder(val base: LogicalPlan) {
   def show(column: Int, as: Seq[Expression]): Unit = columns(column) = columns(column).copy(shown = as)
 
   def filter(atom: Int, conditions: Seq[Expression]): Unit =
-    filters(atom) = (filters.getOrElse(atom, Nil) ++ conditions).distinctBy(Equivalence.key)
+    filters(atom) = (filters.getOrElse(atom, Nil) ++ conditions).distinctBy(PlanEquivalence.key)
 
   /** What the atom's own filters say of a column, loosely. */
-  def limits(atom: Int, column: Int): Limits = columns(column).value match {
-    case scanned: Attribute => merged(implied(filters(atom))).getOrElse(scanned.exprId, Limits.Any)
-    case _ => Limits.Any
+  def limits(atom: Int, column: Int): ValueRange = columns(column).value match {
+    case scanned: Attribute => merged(implied(filters(atom))).getOrElse(scanned.exprId, ValueRange.Any)
+    case _ => ValueRange.Any
   }
 
-  def derive(atom: Int, column: Int, limits: Limits): Unit = columns(column).value match {
+  def derive(atom: Int, column: Int, limits: ValueRange): Unit = columns(column).value match {
     case scanned: Attribute => derived(atom) :+= scanned -> limits
     case _ =>
   }
 
-  def result(atoms: Int): Source = {
+  def result(atoms: Int): JoinSource = {
     val needed = AttributeSet(columns.map(_.value) ++ filters.values.flatten)
     val scanned = base.output.filter(needed.contains).distinctBy(_.exprId)
     val ordinal = scanned.map(_.exprId).zipWithIndex.toMap
     def bind(expression: Expression) = expression.transformUp { case column: Attribute =>
       BoundReference(ordinal(column.exprId), column.dataType, nullable = true)
     }
-    def ranges(limits: Seq[(Attribute, Limits)]) =
-      merged(limits).map { case (id, Limits(low, high)) => new Range(ordinal(id), low, high) }.toSeq.sortBy(_.column)
+    def ranges(limits: Seq[(Attribute, ValueRange)]) =
+      merged(limits)
+        .map { case (id, ValueRange(low, high)) => new RangeFilter(ordinal(id), low, high) }
+        .toSeq
+        .sortBy(_.column)
 
     val byAtom = filters.toMap.transform { (atom, conditions) =>
-      val residual = conditions.filter(Limits.equalTo(_).isEmpty)
-      val stated = ranges(conditions.flatMap(Limits.equalTo) ++ implied(residual))
-      Filters(stated, residual.reduceOption(And).map(bind), ranges(derived(atom)))
+      val residual = conditions.filter(ValueRange.equalTo(_).isEmpty)
+      val stated = ranges(conditions.flatMap(ValueRange.equalTo) ++ implied(residual))
+      AtomFilters(stated, residual.reduceOption(And).map(bind), ranges(derived(atom)))
     }
     val made = columns.map(column => column.copy(value = bind(column.value))).toSeq
-    Source(base, scanned, hint, Selection(atoms, byAtom, made))
+    JoinSource(base, scanned, hint, SourceSelection(atoms, byAtom, made))
   }
 
   /**
@@ -64,9 +68,9 @@ private final class SourceBuilder(val base: LogicalPlan) {
    */
   private def hint: Option[Expression] = {
     val each = filters.toSeq.map { case (atom, conditions) =>
-      val bounds = derived(atom).flatMap { case (column, Limits(low, high)) =>
-        Words.literal(low, column.dataType).filter(_ => low > Long.MinValue).map(GreaterThanOrEqual(column, _)) ++
-          Words.literal(high, column.dataType).filter(_ => high < Long.MaxValue).map(LessThanOrEqual(column, _))
+      val bounds = derived(atom).flatMap { case (column, ValueRange(low, high)) =>
+        WordTypes.literal(low, column.dataType).filter(_ => low > Long.MinValue).map(GreaterThanOrEqual(column, _)) ++
+          WordTypes.literal(high, column.dataType).filter(_ => high < Long.MaxValue).map(LessThanOrEqual(column, _))
       }
       // A test for null skips little, and stays only where it may be guarding another condition.
       val tests = conditions.reverse.dropWhile(_.isInstanceOf[IsNotNull]).reverse
@@ -75,18 +79,18 @@ private final class SourceBuilder(val base: LogicalPlan) {
           tests.exists(other => other != test && other.references.contains(column))
         case _ => true
       }
-      (guarded ++ bounds).partition(Joins.cannotFail)
+      (guarded ++ bounds).partition(FlattenedJoins.cannotFail)
     }
     val safe = each.map(_._1.reduceOption(And))
-    val any = Option.when(safe.forall(_.isDefined))(safe.flatten.distinctBy(Equivalence.key).reduce(Or))
+    val any = Option.when(safe.forall(_.isDefined))(safe.flatten.distinctBy(PlanEquivalence.key).reduce(Or))
     val common =
-      each.map(_._2).reduce(_.zip(_).takeWhile { case (one, other) => Equivalence.holds(one, other) }.map(_._1))
+      each.map(_._2).reduce(_.zip(_).takeWhile { case (one, other) => PlanEquivalence.holds(one, other) }.map(_._1))
     (any ++ common).reduceOption(And)
   }
 
-  private def implied(conditions: Seq[Expression]): Seq[(Attribute, Limits)] =
-    conditions.flatMap(condition => Limits.equalTo(condition) ++ Inequality.of(condition).flatMap(_.limits))
+  private def implied(conditions: Seq[Expression]): Seq[(Attribute, ValueRange)] =
+    conditions.flatMap(condition => ValueRange.equalTo(condition) ++ Inequality.of(condition).flatMap(_.limits))
 
-  private def merged(limits: Seq[(Attribute, Limits)]): Map[ExprId, Limits] =
+  private def merged(limits: Seq[(Attribute, ValueRange)]): Map[ExprId, ValueRange] =
     limits.groupMapReduce(_._1.exprId)(_._2)(_.and(_))
 }

@@ -13,7 +13,7 @@ import org.apache.spark.sql.catalyst.util.quoteIdentifier
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
 
-/** The SQL table function `rings`, which docs/rings.md describes. It reads its arguments into a [[Hunt]]. */
+/** The SQL table function `rings`, which docs/rings.md describes. It reads its arguments into a [[RingSearch]]. */
 object RingsFunction {
   private val Name = "rings"
   private val DefaultLength = 3
@@ -48,10 +48,10 @@ object RingsFunction {
       case _ => refuse("transfers", "write TABLE(name) or TABLE(SELECT ...)")
     }
 
-    def hunt: Hunt = {
+    def hunt: RingSearch = {
       val Seq(src, dst) = Seq("src", "dst").map(name =>
         column(name, "values that can be sorted")(RowOrdering.isOrderable).getOrElse(refuse(name, "name a column")))
-      Hunt(src, dst, lengths, timing, money)
+      RingSearch(src, dst, lengths, timing, money)
     }
 
     private def lengths: Range = {
@@ -63,20 +63,20 @@ object RingsFunction {
       shortest to most.getOrElse(shortest)
     }
 
-    private def timing: Option[Hunt.Timing] = {
+    private def timing: Option[RingSearch.Timing] = {
       val window = constant("window", "an interval or a number") { case span => span.sql }
       val ordered = constant("ordered", "true or false") { case Literal(ordered: Boolean, _) => ordered }
       val time = column("time", "timestamps, dates or numbers")(isTime)
       if (time.isEmpty && (window.nonEmpty || ordered.contains(true))) refuse("time", "name the column of times")
-      time.map(Hunt.Timing(_, ordered.getOrElse(true), window))
+      time.map(RingSearch.Timing(_, ordered.getOrElse(true), window))
     }
 
-    private def money: Option[Hunt.Money] = {
+    private def money: Option[RingSearch.Money] = {
       val tolerance = constant("tolerance", "a fraction from 0 to 1") {
         case Literal(value, _: NumericType) if isFraction(value.toString) => exact(value.toString)
       }
       (column("amount", "numbers")(_.isInstanceOf[NumericType]), tolerance) match {
-        case (Some(amount), Some(tolerance)) => Some(Hunt.Money(amount, tolerance))
+        case (Some(amount), Some(tolerance)) => Some(RingSearch.Money(amount, tolerance))
         case (None, None) => None
         case (None, _) => refuse("amount", "name the column that the tolerance applies to")
         case (_, None) => refuse("tolerance", "say what fraction of the amount a hop may lose, such as 0.05")

@@ -13,7 +13,7 @@ import org.apache.spark.scheduler.{SparkListener, SparkListenerEvent}
 import org.apache.spark.scheduler.hypercube.{JobInterceptor, SparkJob}
 import org.apache.spark.sql.execution.SQLExecution
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd
-import org.apache.spark.sql.hypercube.Scheduler
+import org.apache.spark.sql.hypercube.SparkSchedulerState
 
 /**
  * Finds the [[QueryScope]] that a thread or a job works for, and carries cancellations and failures to it.
@@ -22,7 +22,7 @@ import org.apache.spark.sql.hypercube.Scheduler
  * properties, which Spark hands on to the threads that run a query's stages, and to their jobs.
  */
 private[spark] final class QueryScopes private (private val context: SparkContext) extends JobInterceptor {
-  private val scheduler = new Scheduler(context)
+  private val scheduler = new SparkSchedulerState(context)
   private val live = new ConcurrentHashMap[String, QueryScope]().asScala
   private val jobs = new ConcurrentHashMap[SparkJob, String]().asScala
 
@@ -77,7 +77,7 @@ private[spark] final class QueryScopes private (private val context: SparkContex
   override protected def submitting(job: SparkJob, submit: () => Unit): Unit = {
     val id = QueryScopes.idIn(job.properties)
     val scope = id.flatMap(live.get)
-    val leases = job.rdds.collect { case rdd: Leased => rdd.lease } ++ job.shuffles.flatMap(leaseOf(_, scope)) ++
+    val leases = job.rdds.collect { case rdd: LeasedRdd => rdd.lease } ++ job.shuffles.flatMap(leaseOf(_, scope)) ++
       scope.map(_.root.lease)
     val holdings = leases.map(_.acquire())
     if (QueryScopes.usesAProgramsCache(job)) scope.foreach(_.root.feedsACache = true)
@@ -201,7 +201,7 @@ private[spark] object QueryScopes {
 
   /** A round also has Spark cache its inputs, which lie just below its leased RDD. */
   private def usesAProgramsCache(job: SparkJob): Boolean = {
-    val inputs = job.rdds.filter(_.isInstanceOf[Leased]).flatMap(_.dependencies.map(_.rdd.id)).toSet
+    val inputs = job.rdds.filter(_.isInstanceOf[LeasedRdd]).flatMap(_.dependencies.map(_.rdd.id)).toSet
     job.rdds.exists(rdd => rdd.getStorageLevel.isValid && !inputs(rdd.id))
   }
 

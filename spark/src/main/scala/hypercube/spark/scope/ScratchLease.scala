@@ -40,7 +40,7 @@ private[spark] final class ScratchLease {
 }
 
 /** An RDD whose computation reads or writes leased data. Every job that depends on it holds the lease. */
-private[spark] trait Leased {
+private[spark] trait LeasedRdd {
   def lease: ScratchLease
 }
 

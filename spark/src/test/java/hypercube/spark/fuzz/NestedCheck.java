@@ -3,7 +3,7 @@ package hypercube.spark.fuzz;
 import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import hypercube.core.report.Estimate;
+import hypercube.core.report.QueryEstimate;
 import hypercube.spark.Answer;
 import hypercube.spark.Hypercube;
 import hypercube.spark.Outcome;
@@ -107,7 +107,7 @@ final class NestedCheck implements Check {
         // A LIMIT or an empty input may stop a join early, so there is no lower bound.
         if (outcome.accuracy() > 1 && !outcome.keptEstimate()) return Failed.missedEstimate(outcome);
         if (query.action() == Action.COLLECT && query.sql().hashCode() % EXPLAIN_PERIOD == 0) {
-            Estimate explained = Hypercube.explain(engines.spark.sql(query.sql()));
+            QueryEstimate explained = Hypercube.explain(engines.spark.sql(query.sql()));
             int blocks = outcome.report().estimate().blocks().size();
             if (explained.leftOut().isEmpty() && explained.blocks().size() < blocks) {
                 return new Failed("incomplete explanation", blocks + " blocks ran after\n" + explained.text());

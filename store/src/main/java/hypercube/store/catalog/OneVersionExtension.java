@@ -2,7 +2,7 @@ package hypercube.store.catalog;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
-import hypercube.store.version.Version;
+import hypercube.store.version.LoadVersion;
 import java.util.Map;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSessionExtensions;
@@ -55,7 +55,7 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
     }
 
     private static final class Binding extends AbstractPartialFunction<LogicalPlan, LogicalPlan> {
-        private Version version;
+        private LoadVersion version;
 
         @Override
         public boolean isDefinedAt(LogicalPlan plan) {

@@ -1,9 +1,9 @@
 package hypercube.store.catalog;
 
-import hypercube.store.table.Contents;
 import hypercube.store.table.ReaderSettings;
-import hypercube.store.table.Snapshots;
-import hypercube.store.table.Splits;
+import hypercube.store.table.SnapshotContents;
+import hypercube.store.table.SnapshotMetadata;
+import hypercube.store.table.SplitPlanner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,7 +92,7 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
 
     @Override
     public Statistics estimateStatistics() {
-        long rows = files().stream().mapToLong(Contents.File::rows).sum();
+        long rows = files().stream().mapToLong(SnapshotContents.File::rows).sum();
         return new Size(OptionalLong.of(rows * Math.max(1, readSchema.defaultSize())), OptionalLong.of(rows));
     }
 
@@ -109,22 +109,22 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
     @Override
     public InputPartition[] planInputPartitions() {
         int cores = SparkSession.active().sparkContext().defaultParallelism();
-        var tasks = Splits.of(files(), cores, SQLConf.get().filesMaxPartitionBytes());
+        var tasks = SplitPlanner.of(files(), cores, SQLConf.get().filesMaxPartitionBytes());
         InputPartition[] partitions = new InputPartition[tasks.size()];
         Arrays.setAll(partitions, index -> table.store().onDisk(() -> partition(index, tasks.get(index))));
         return partitions;
     }
 
-    private List<Contents.File> files() {
+    private List<SnapshotContents.File> files() {
         return table.contents().files().stream()
                 .filter(file -> hints.stream().allMatch(file.bounds()::mayPass))
                 .toList();
     }
 
-    private FilePartition partition(int index, List<Splits.Range> ranges) throws IOException {
-        Snapshots snapshots = table.store().snapshots();
+    private FilePartition partition(int index, List<SplitPlanner.RowGroupRange> ranges) throws IOException {
+        SnapshotMetadata snapshots = table.store().snapshots();
         List<PartitionedFile> files = new ArrayList<>();
-        for (Splits.Range range : ranges) {
+        for (SplitPlanner.RowGroupRange range : ranges) {
             files.add(new PartitionedFile(
                     InternalRow.empty(),
                     SparkPath.fromPath(snapshots.pathOf(range.file())),

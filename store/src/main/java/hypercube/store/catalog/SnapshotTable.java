@@ -1,7 +1,7 @@
 package hypercube.store.catalog;
 
 import hypercube.store.Store;
-import hypercube.store.table.Contents;
+import hypercube.store.table.SnapshotContents;
 import hypercube.store.version.Snapshot;
 import java.util.Map;
 import java.util.Set;
@@ -13,7 +13,7 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
 /** A snapshot as a read-only Spark table. Two are equal exactly when they are the same data, in any session. */
 record SnapshotTable(Store store, String name, Snapshot snapshot) implements SupportsRead {
-    Contents contents() {
+    SnapshotContents contents() {
         return store.onDisk(() -> store.snapshots().read(snapshot));
     }
 

@@ -3,8 +3,8 @@ package hypercube.store.catalog;
 import hypercube.store.Store;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
-import hypercube.store.version.Hold;
-import hypercube.store.version.Version;
+import hypercube.store.version.LoadVersion;
+import hypercube.store.version.VersionPin;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -49,7 +49,7 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
     }
 
     /** Runs an action whose queries all read the held version. */
-    public static <T> T reading(Hold hold, Supplier<T> action) {
+    public static <T> T reading(VersionPin hold, Supplier<T> action) {
         try (var scope = VersionScope.open(
                 SparkSession.active().sparkContext(), hold.version().number())) {
             return action.get();
@@ -67,7 +67,7 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
     }
 
     /** Holds the version that a query of this session would read now. Empty before the first load. */
-    public Optional<Hold> hold(SparkSession session) {
+    public Optional<VersionPin> hold(SparkSession session) {
         return VersionScope.version(spark)
                 .map(store::hold)
                 .or(() -> choose(session.sessionState().conf()));
@@ -79,34 +79,34 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
     }
 
     /** The version to read now. It stays held for as long as a query that starts soon runs. */
-    Optional<Version> version() {
+    Optional<LoadVersion> version() {
         Optional<Long> settled = VersionScope.version(spark);
         if (settled.isEmpty()) {
-            return choose(SQLConf.get()).map(RunningQueries::cover);
+            return choose(SQLConf.get()).map(QueryVersionPins::cover);
         }
-        try (Hold hold = store.hold(settled.get())) {
+        try (VersionPin hold = store.hold(settled.get())) {
             return Optional.of(hold.version());
         }
     }
 
-    Version versionForQuery() {
-        Version version = version().orElseThrow();
+    LoadVersion versionForQuery() {
+        LoadVersion version = version().orElseThrow();
         lastRead = OptionalLong.of(version.number());
         return version;
     }
 
-    Optional<SnapshotTable> table(Version version, String name) {
+    Optional<SnapshotTable> table(LoadVersion version, String name) {
         return Optional.ofNullable(version.tables().get(name))
                 .map(snapshot -> new SnapshotTable(store, name, snapshot));
     }
 
-    private Optional<Hold> choose(SQLConf settings) {
-        Optional<Hold> hold = hold(settings);
+    private Optional<VersionPin> choose(SQLConf settings) {
+        Optional<VersionPin> hold = hold(settings);
         hold.ifPresent(chosen -> VersionScope.settle(spark, chosen.version().number()));
         return hold;
     }
 
-    private Optional<Hold> hold(SQLConf settings) {
+    private Optional<VersionPin> hold(SQLConf settings) {
         String chosen = settings.getConfString(VERSION, "").strip();
         if (chosen.isEmpty() || chosen.equalsIgnoreCase("latest")) {
             return store.holdLatest();

@@ -22,7 +22,7 @@ import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.security.AccessControlException;
 
 /** A folder on HDFS, whose NameNode syncs each change of a name before it answers. */
-record HdfsDisk(Path root, Configuration hadoop) implements Disk {
+record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
     private static final int BUFFER_BYTES = 1 << 16;
 
     @Override

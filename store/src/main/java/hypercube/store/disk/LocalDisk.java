@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** A local folder. Hadoop's local file system neither syncs nor renames exclusively, so this goes straight to Java's. */
-final class LocalDisk implements Disk {
+final class LocalDisk implements StoreDisk {
     private final Path root;
 
     LocalDisk(Path root) {

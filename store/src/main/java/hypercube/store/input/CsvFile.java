@@ -109,7 +109,7 @@ record CsvFile(String path, List<String[]> partition) implements Serializable {
                 // Parsed byte for byte and decoded by the field, so that bad UTF-8 is reported with its line.
                 this.parser = format.parse(new InputStreamReader(bytes, ISO_8859_1));
             } catch (IOException failure) {
-                throw Unreadable.file(path, failure);
+                throw ReadErrorClassifier.file(path, failure);
             }
             this.records = parser.iterator();
             this.firstLine = piece.firstLine;
@@ -132,7 +132,7 @@ record CsvFile(String path, List<String[]> partition) implements Serializable {
             } catch (UncheckedIOException failure) {
                 throw failure.getCause() instanceof CSVException
                         ? malformed(number, "text follows a closing quote")
-                        : Unreadable.file(path, failure);
+                        : ReadErrorClassifier.file(path, failure);
             }
         }
 

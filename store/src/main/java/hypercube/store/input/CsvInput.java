@@ -25,7 +25,8 @@ import org.apache.spark.util.SerializableConfiguration;
 final class CsvInput {
     private CsvInput() {}
 
-    static Dataset<Row> read(SparkSession spark, List<Listing> listings, Optional<Columns> table, Configuration conf) {
+    static Dataset<Row> read(
+            SparkSession spark, List<FileListing> listings, Optional<InputSchema> table, Configuration conf) {
         JavaSparkContext context = JavaSparkContext.fromSparkContext(spark.sparkContext());
         Broadcast<SerializableConfiguration> hadoop = SerializableConfiguration.broadcast(spark.sparkContext(), conf);
         List<CsvFile> csv = listings.stream()
@@ -35,7 +36,7 @@ final class CsvInput {
         List<CsvTask> tasks = context.parallelize(csv, csv.size())
                 .flatMap(file -> CsvTask.of(file, hadoop.value().value()).iterator())
                 .collect();
-        Columns columns = table.orElseGet(() -> tasks.get(0).columns(table));
+        InputSchema columns = table.orElseGet(() -> tasks.get(0).columns(table));
         tasks.forEach(task -> columns.requireIn(task.columns(table)));
 
         // Several pieces go to one task once the cores are busy, so that a large load makes large files.
@@ -54,9 +55,10 @@ final class CsvInput {
 
     private static StructType guess(
             JavaRDD<CsvTask> tasks, String[] names, Broadcast<SerializableConfiguration> hadoop) {
-        TypeGuess[] guesses = tasks.map(task -> {
-                    TypeGuess[] own =
-                            Stream.generate(TypeGuess::new).limit(names.length).toArray(TypeGuess[]::new);
+        CsvTypeInference[] guesses = tasks.map(task -> {
+                    CsvTypeInference[] own = Stream.generate(CsvTypeInference::new)
+                            .limit(names.length)
+                            .toArray(CsvTypeInference[]::new);
                     task.lines(names, hadoop.value().value()).forEach(line -> {
                         for (int at = 0; at < own.length; at++) {
                             own[at].add(line.fields()[at]);

@@ -29,24 +29,26 @@ record CsvTask(CsvFile.Piece piece, List<String> header) implements Serializable
                     .map(piece -> new CsvTask(piece, List.of(names)))
                     .toList();
         } catch (IOException failure) {
-            throw Unreadable.file(file.path(), failure);
+            throw ReadErrorClassifier.file(file.path(), failure);
         }
     }
 
     /** The file's columns, with the types that they have in the table, or else as strings. */
-    Columns columns(Optional<Columns> table) {
+    InputSchema columns(Optional<InputSchema> table) {
         StructType schema = new StructType();
         for (String name : names()) {
             schema = schema.add(name, table.map(columns -> columns.typeOf(name)).orElse(DataTypes.StringType));
         }
-        return new Columns(piece.file().path(), schema);
+        return new InputSchema(piece.file().path(), schema);
     }
 
     /** The records, each with its fields in the order of {@code columns}. A blank line is one only under one column. */
     Stream<CsvFile.Line> lines(String[] columns, Configuration hadoop) {
-        List<String> keys = names().stream().map(Columns::key).toList();
-        int[] order =
-                Arrays.stream(columns).map(Columns::key).mapToInt(keys::indexOf).toArray();
+        List<String> keys = names().stream().map(InputSchema::key).toList();
+        int[] order = Arrays.stream(columns)
+                .map(InputSchema::key)
+                .mapToInt(keys::indexOf)
+                .toArray();
         return read(piece, hadoop)
                 .filter(line -> line.number() > 1)
                 .filter(line -> header.size() == 1 || line.fields().length > 1 || line.fields()[0] != null)

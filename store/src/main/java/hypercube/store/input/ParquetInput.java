@@ -38,11 +38,11 @@ import org.apache.spark.sql.types.DataTypes;
 /** Reads Parquet files. Spark alone would trust one file's schema, and fill the others' missing columns with NULL. */
 final class ParquetInput {
     /** @param nanos the columns of nanosecond timestamps, which Spark reads as numbers, and the type that each becomes */
-    private record Described(Columns columns, Map<String, DataType> nanos) {}
+    private record Described(InputSchema columns, Map<String, DataType> nanos) {}
 
     private ParquetInput() {}
 
-    static Dataset<Row> read(SparkSession spark, Listing listing, Configuration hadoop) {
+    static Dataset<Row> read(SparkSession spark, FileListing listing, Configuration hadoop) {
         var converter = new ParquetToSparkSchemaConverter(spark.sessionState().conf());
         List<Described> files = listing.files().parallelStream()
                 .map(file -> describe(file, converter, hadoop))
@@ -72,7 +72,7 @@ final class ParquetInput {
         }
         return rows.select(Arrays.stream(rows.columns())
                 .map(name ->
-                        first.nanos.containsKey(name) ? inMicros(name, first.nanos.get(name)) : Columns.named(name))
+                        first.nanos.containsKey(name) ? inMicros(name, first.nanos.get(name)) : InputSchema.named(name))
                 .toArray(Column[]::new));
     }
 
@@ -92,7 +92,7 @@ final class ParquetInput {
         }
         try {
             var schema = ParquetFileFormat.readSchemaFromFooter(new Footer(file.getPath(), footer), converter);
-            return new Described(new Columns(file.getPath().toString(), schema), nanos);
+            return new Described(new InputSchema(file.getPath().toString(), schema), nanos);
         } catch (Exception failure) { // Scala throws checked exceptions undeclared.
             if (failure instanceof AnalysisException analysis) {
                 throw unsupported(file, analysis.getSimpleMessage().replaceFirst("\\.? SQLSTATE.*", ""));
@@ -112,13 +112,13 @@ final class ParquetInput {
                         file.getPath() + " is not a whole Parquet file. (A CSV file's name must end in .csv or .tsv.)",
                         failure);
             }
-            throw Unreadable.file(file.getPath(), failure);
+            throw ReadErrorClassifier.file(file.getPath(), failure);
         }
     }
 
     /** pandas writes nanoseconds by default. Spark keeps microseconds, so the rest must be zero. */
     private static Column inMicros(String name, DataType type) {
-        Column nanos = Columns.named(name);
+        Column nanos = InputSchema.named(name);
         String tooFine = new CodedException(
                         ErrorCode.UNSUPPORTED_INPUT,
                         "The column %s has timestamps finer than a microsecond; round them first.".formatted(name))

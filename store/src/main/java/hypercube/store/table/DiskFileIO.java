@@ -1,6 +1,6 @@
 package hypercube.store.table;
 
-import hypercube.store.disk.Disk;
+import hypercube.store.disk.StoreDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,9 +11,9 @@ import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 
-/** Lets Iceberg read and write its small metadata files on a {@link Disk}, which syncs them. */
+/** Lets Iceberg read and write its small metadata files on a {@link StoreDisk}, which syncs them. */
 @SuppressWarnings("serial") // It never leaves the driver.
-record DiskFileIO(Disk disk) implements FileIO {
+record DiskFileIO(StoreDisk disk) implements FileIO {
     /** Iceberg records absolute locations. Only {@code data/LOAD/FILE} of each counts, so a store can be moved. */
     static String nameOf(String location) {
         String[] parts = location.split("/");
@@ -60,11 +60,11 @@ record DiskFileIO(Disk disk) implements FileIO {
 
     private static final class WrittenOnClose extends PositionOutputStream {
         private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        private final Disk disk;
+        private final StoreDisk disk;
         private final String name;
         private boolean written;
 
-        WrittenOnClose(Disk disk, String name) {
+        WrittenOnClose(StoreDisk disk, String name) {
             this.disk = disk;
             this.name = name;
         }

@@ -1,6 +1,6 @@
 package hypercube.store.version;
 
-import hypercube.store.disk.Disk;
+import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,11 +37,11 @@ public final class Leases {
         RENEWER.setRemoveOnCancelPolicy(true);
     }
 
-    private final Disk disk;
+    private final StoreDisk disk;
     private final Duration term;
 
     /** @param term how long this process's claims outlive it */
-    public Leases(Disk disk, Duration term) {
+    public Leases(StoreDisk disk, Duration term) {
         this.disk = disk;
         this.term = term;
     }
@@ -100,7 +100,7 @@ public final class Leases {
     }
 
     void revoke(String holder) throws IOException {
-        for (Disk.Entry entry : disk.list(FOLDER)) {
+        for (StoreDisk.Entry entry : disk.list(FOLDER)) {
             if (entry.name().endsWith("." + holder)) {
                 disk.delete(FOLDER + "/" + entry.name());
             }
@@ -116,15 +116,15 @@ public final class Leases {
     /** The subjects that are claimed now. Deletes the claims that have lapsed. */
     Set<String> subjects() throws IOException {
         String clock = grant("clock", term, UUID.randomUUID().toString());
-        List<Disk.Entry> entries = disk.list(FOLDER);
+        List<StoreDisk.Entry> entries = disk.list(FOLDER);
         disk.delete(clock);
         Instant now = entries.stream()
                 .filter(entry -> clock.endsWith("/" + entry.name()))
-                .map(Disk.Entry::modified)
+                .map(StoreDisk.Entry::modified)
                 .findAny()
                 .orElse(Instant.MIN);
         Set<String> subjects = new HashSet<>();
-        for (Disk.Entry entry : entries) {
+        for (StoreDisk.Entry entry : entries) {
             Matcher name = NAME.matcher(entry.name());
             if (!name.matches()) {
                 continue;

@@ -11,15 +11,15 @@ import org.apache.spark.shuffle.IndexShuffleBlockResolver
 import org.apache.spark.storage.ShuffleBlockBatchId
 
 /** An executor that serves shuffle files. */
-final case class Server(executor: String, host: String, port: Int)
+final case class ShuffleServer(executor: String, host: String, port: Int)
 
 /** Writes Spark's indexed shuffle files, with a tile for a partition, and reads ranges of them through its transport. */
 final class ShuffleFiles(env: SparkEnv) {
   private val resolver = env.shuffleManager.shuffleBlockResolver.asInstanceOf[IndexShuffleBlockResolver]
 
-  val here: Server = {
+  val here: ShuffleServer = {
     val id = env.blockManager.blockManagerId
-    Server(id.executorId, id.host, id.port)
+    ShuffleServer(id.executorId, id.host, id.port)
   }
 
   def write(shuffle: Int, segment: Long, tileBytes: Array[Long], blocks: Iterable[Array[Byte]]): Unit = {
@@ -33,7 +33,7 @@ final class ShuffleFiles(env: SparkEnv) {
   def remove(shuffle: Int, segment: Long): Unit = resolver.removeDataByMap(shuffle, segment)
 
   /** Reports once on each segment, from any thread. It may block while it connects. */
-  def read(server: Server, shuffle: Int, segments: Seq[Long], fromTile: Int, toTile: Int)(
+  def read(server: ShuffleServer, shuffle: Int, segments: Seq[Long], fromTile: Int, toTile: Int)(
       arrived: (Long, Try[Array[Byte]]) => Unit): Unit = {
     val ids = segments.map(ShuffleBlockBatchId(shuffle, _, fromTile, toTile))
     if (server == here) {

@@ -1,0 +1,47 @@
+package hypercube.cli.client;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Threads that may block on the network, and that never keep the program from ending. */
+public final class BackgroundThreads {
+    private static final ExecutorService THREADS = Executors.newCachedThreadPool(new ThreadFactoryBuilder()
+            .setDaemon(true)
+            .setNameFormat("client-%d")
+            .build());
+
+    private BackgroundThreads() {}
+
+    public static <T> CompletableFuture<T> supply(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, THREADS);
+    }
+
+    public static CompletableFuture<Void> run(Runnable work) {
+        return CompletableFuture.runAsync(work, THREADS);
+    }
+
+    /** Works through the items on at most {@code lanes} threads, and returns or throws once all have stopped. */
+    public static <T> void forEach(List<T> items, int lanes, Consumer<T> work) {
+        var next = new AtomicInteger();
+        Runnable lane = () -> {
+            for (int index = next.getAndIncrement(); index < items.size(); index = next.getAndIncrement()) {
+                work.accept(items.get(index));
+            }
+        };
+        var all = Stream.generate(() -> run(lane)).limit(Math.min(lanes, items.size()));
+        CompletableFuture.allOf(all.toArray(CompletableFuture[]::new)).join();
+    }
+
+    public static void pause(Duration duration) {
+        Uninterruptibles.sleepUninterruptibly(duration);
+    }
+}

@@ -1,0 +1,73 @@
+package hypercube.cli.client;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import hypercube.gateway.CodedFailure;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+
+/** A request for one new version. It always has a key, so it is safe to repeat at another gateway. */
+public record LoadRequest(List<LoadSourceArgument> sources, boolean append, String key) {
+    private record LocatedSource(LoadSourceArgument source, String url) {}
+
+    /** Returns the version once it is saved. */
+    public long run(FailoverSession gateways, ProgressWatcher watcher) {
+        var located = sources.stream()
+                .flatMap(source -> source.urlsFor(gateways).stream().map(url -> new LocatedSource(source, url)))
+                .toList();
+        var inDoubt = new AtomicBoolean();
+        try {
+            return gateways.withFailover(gateway -> {
+                var id = UUID.randomUUID().toString();
+                try {
+                    return watcher.follow(gateway, id, () -> send(located, gateway, id));
+                } finally {
+                    inDoubt.compareAndSet(false, gateway.isLost());
+                }
+            });
+        } catch (RuntimeException thrown) {
+            var failure = CodedFailure.of(thrown);
+            var message = failure.message();
+            for (LocatedSource place : located) {
+                message = message.replace(place.url, place.source.path());
+            }
+            if (inDoubt.get() || failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
+                throw new CodedException(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "The load may have been saved. Repeat it with --key %s, which loads it only once. (%s)"
+                                .formatted(key, message));
+            }
+            throw new CodedException(failure.code(), message);
+        }
+    }
+
+    private long send(List<LocatedSource> located, GatewaySession gateway, String id) {
+        var parameters = new HashMap<String, Object>(Map.of("append", append, "key", key, "id", id));
+        UnaryOperator<String> parameter = value -> {
+            var name = "value" + parameters.size();
+            parameters.put(name, value);
+            return ":" + name;
+        };
+        Map<String, List<String>> urlsByTable = located.stream()
+                .collect(groupingBy(
+                        place -> place.source.table(),
+                        LinkedHashMap::new,
+                        mapping(place -> parameter.apply(place.url), toList())));
+        var tables = urlsByTable.entrySet().stream()
+                .map(table ->
+                        "%s, array(%s)".formatted(parameter.apply(table.getKey()), String.join(", ", table.getValue())))
+                .collect(joining(", "));
+        var call = "CALL load(tables => map(%s), append => :append, key => :key, id => :id)".formatted(tables);
+        return gateway.execute(call, parameters).get(0).getAs("version");
+    }
+}

@@ -1,0 +1,103 @@
+package hypercube.cli.client;
+
+import hypercube.cli.terminal.ProgressLine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.spark.sql.Row;
+
+/** Follows the one query or load that a person is waiting for: shows its estimate and progress, and can cancel it. */
+public final class ProgressWatcher {
+    private static final int POLL_MILLIS = 500;
+    private static final Duration UNTIL_IT_ARRIVES = Duration.ofMillis(20);
+
+    private final ProgressLine progress;
+    private volatile Watched watched;
+
+    private static final class Watched {
+        final GatewaySession gateway;
+        final String id;
+        volatile boolean cancelled;
+        List<String> printedParagraphs = List.of();
+
+        Watched(GatewaySession gateway, String id) {
+            this.gateway = gateway;
+            this.id = id;
+        }
+    }
+
+    public ProgressWatcher(ProgressLine progress) {
+        this.progress = progress;
+    }
+
+    /** Does the work, which the gateway knows by {@code id}. */
+    public <T> T follow(GatewaySession gateway, String id, Supplier<T> work) {
+        var job = new Watched(gateway, id);
+        watched = job;
+        CompletableFuture<Void> polling = BackgroundThreads.run(() -> poll(job));
+        try {
+            T result = work.get();
+            polling.exceptionally(lostAfterTheEnd -> null).join();
+            return result;
+        } finally {
+            synchronized (this) {
+                watched = null;
+                progress.clear();
+            }
+        }
+    }
+
+    /** Asks the gateway to stop what is being followed, and tells whether anything is. */
+    public boolean cancel() {
+        var job = watched;
+        if (job != null) {
+            job.cancelled = true;
+        }
+        return job != null;
+    }
+
+    private void poll(Watched job) {
+        long startedNanos = System.nanoTime();
+        while (watched == job) {
+            Row status = job.gateway
+                    .call("status", Map.of("id", job.id, "wait_millis", POLL_MILLIS))
+                    .get(0);
+            String state = status.getAs("state");
+            show(job, status, Duration.ofNanos(System.nanoTime() - startedNanos));
+            if (state.equals("complete") || state.equals("failed")) {
+                return;
+            } else if (state.equals("unknown")) {
+                BackgroundThreads.pause(UNTIL_IT_ARRIVES);
+            } else if (job.cancelled) {
+                job.gateway.call("cancel", Map.of("id", job.id));
+            }
+        }
+    }
+
+    private synchronized void show(Watched job, Row status, Duration elapsed) {
+        if (watched != job) {
+            return;
+        }
+        Optional.ofNullable(status.<String>getAs("text")).ifPresent(estimate -> printWhatIsNew(job, estimate));
+        switch (status.<String>getAs("state")) {
+            case "queued" -> progress.show("not yet started, " + elapsed.toSeconds() + " s");
+            case "running" ->
+                progress.show(
+                        status.<Double>getAs("progress"), status.getAs("phase") + ", " + elapsed.toSeconds() + " s");
+            default -> {}
+        }
+    }
+
+    /** An estimate grows as its blocks are planned, and not only at its end. Two blocks may read the same. */
+    private void printWhatIsNew(Watched job, String estimate) {
+        var paragraphs = List.of(estimate.strip().split("\n\n"));
+        var news = new ArrayList<>(paragraphs);
+        job.printedParagraphs.forEach(news::remove);
+        news.forEach(progress::note);
+        job.printedParagraphs = paragraphs;
+    }
+}

@@ -1,0 +1,50 @@
+package hypercube.cli.night;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import hypercube.gateway.CodedFailure;
+
+/**
+ * One attempt at a query. A run that died with its gateway or with the client took its ledger along, and counts no rows.
+ *
+ * @param engineSeconds the gateway's part of {@code seconds}; the rest went on the network and on publishing
+ */
+@JsonNaming(SnakeCaseStrategy.class)
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record QueryAttempt(
+        String id,
+        String gateway,
+        long startedEpochMillis,
+        double seconds,
+        double engineSeconds,
+        long estimatedRows,
+        long shuffledRows,
+        long physicalRows,
+        long otherRows,
+        CodedFailure error) {
+
+    static QueryAttempt begun(String id, String gateway) {
+        return new QueryAttempt(id, gateway, System.currentTimeMillis(), 0, 0, 0, 0, 0, 0, null);
+    }
+
+    /** @param error null if the run succeeded */
+    QueryAttempt ended(JsonNode report, long epochMillis, CodedFailure error) {
+        return new QueryAttempt(
+                id,
+                gateway,
+                startedEpochMillis,
+                (epochMillis - startedEpochMillis) / 1e3,
+                report.path("seconds").path(0).asDouble(),
+                report.path("estimated_rows").asLong(),
+                report.path("shuffled_rows").asLong(),
+                report.path("physical_rows").asLong(),
+                report.path("other_rows").asLong(),
+                error);
+    }
+
+    long endedEpochMillis() {
+        return startedEpochMillis + Math.round(seconds * 1e3);
+    }
+}

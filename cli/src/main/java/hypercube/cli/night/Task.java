@@ -1,4 +1,0 @@
-package hypercube.cli.night;
-
-/** A query that has been read, and is waiting to run or running. */
-record Task(String name, String analyst, String sql) {}

@@ -1,0 +1,181 @@
+package hypercube.cli.shell;
+
+import hypercube.cli.client.FailoverSession;
+import hypercube.cli.client.GatewaySession;
+import hypercube.cli.client.PreviewReply;
+import hypercube.cli.client.ProgressWatcher;
+import hypercube.cli.client.PublishedVersion;
+import hypercube.cli.client.QueryRequest;
+import hypercube.cli.terminal.ProgressLine;
+import hypercube.cli.terminal.ResultTable;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/** Carries out what is typed in the shell: SQL, and the shell's own commands, which begin with a dot. */
+public final class ShellInterpreter {
+    /** Hears each result, and its text in the format of the moment. */
+    public interface ResultListener {
+        void accept(ResultTable result, String text);
+    }
+
+    static final List<String> COMMANDS = List.of(".help", ".tables", ".schema", ".versions", ".mode", ".rows", ".quit");
+
+    private static final String HELP = """
+            End a statement with a semicolon. Tab completes, Ctrl-R searches the history, Ctrl-C cancels.
+              .tables                  list the tables
+              .schema TABLE            list a table's columns
+              .versions                list the load versions; CALL pin(3); makes the session read one
+              .mode table|csv|json     choose how rows are printed
+              .rows N                  print at most N rows
+              .quit                    leave, as does Ctrl-D
+            EXPLAIN before a query shows its grid and estimate; EXPLAIN ANALYZE runs it too.
+            """;
+    private static final Set<String> QUERIES = Set.of("select", "with", "from", "values", "table", "");
+
+    /** Statements that can be repeated at another gateway. Any other may be a load without a key. */
+    private static final Set<String> REPEATABLE =
+            Set.of("set", "reset", "create", "alter", "drop", "declare", "use", "show", "describe", "desc", "explain");
+
+    private static final Pattern PINNING = Pattern.compile("(?i)CALL\\s+(un)?pin\\b");
+
+    private final FailoverSession gateways;
+    private final ProgressWatcher watcher;
+    private final ProgressLine progress;
+    private final ResultListener output;
+    private final SessionReplayLog log = new SessionReplayLog();
+    private ResultTable.OutputFormat format;
+    private Optional<Integer> mostRows = Optional.empty();
+    private volatile GatewaySession busyWith;
+
+    public ShellInterpreter(
+            FailoverSession gateways,
+            ProgressWatcher watcher,
+            ProgressLine progress,
+            ResultTable.OutputFormat format,
+            ResultListener output) {
+        this.gateways = gateways;
+        this.watcher = watcher;
+        this.progress = progress;
+        this.format = format;
+        this.output = output;
+    }
+
+    static boolean isCommand(String text) {
+        return text.stripLeading().startsWith(".");
+    }
+
+    static boolean isFarewell(String text) {
+        return text.strip().matches("(?i)(\\.?(quit|exit)|\\.q);?");
+    }
+
+    /** Carries out a command or some statements. Throws at the first that fails. */
+    void hear(String text) {
+        if (isCommand(text)) {
+            obey(text.strip().replaceFirst(";$", "").split("\\s+"));
+        } else {
+            StatementSplitter.in(text + "\n;").whole().forEach(this::execute);
+        }
+    }
+
+    /** Stops what is running, on the cluster too. Any thread may call it. */
+    void cancel() {
+        var gateway = busyWith;
+        if (!watcher.cancel() && gateway != null) {
+            gateway.cancelAll();
+        }
+    }
+
+    private void obey(String[] words) {
+        var argument = words.length == 2 ? words[1] : "";
+        if (words[0].equals(".help")) {
+            progress.note(HELP);
+        } else if (words[0].equals(".tables")) {
+            execute("SHOW TABLES");
+        } else if (words[0].equals(".versions")) {
+            print(PublishedVersion.table(PublishedVersion.all(gateways)));
+        } else if (words[0].equals(".schema") && !argument.isEmpty()) {
+            execute("DESCRIBE " + argument);
+        } else if (words[0].equals(".mode") && argument.matches("(?i)table|csv|json")) {
+            format = ResultTable.OutputFormat.valueOf(argument.toUpperCase(Locale.ROOT));
+        } else if (words[0].equals(".rows") && argument.matches("[1-9]\\d{0,8}")) {
+            mostRows = Optional.of(Integer.valueOf(argument));
+        } else {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION, "Cannot make sense of '%s'. Try .help.".formatted(String.join(" ", words)));
+        }
+    }
+
+    private void execute(String sql) {
+        var verb = StatementSplitter.verbOf(sql);
+        if (QUERIES.contains(verb)) {
+            query(sql);
+        } else if (REPEATABLE.contains(verb) || PINNING.matcher(sql).lookingAt()) {
+            print(inSession(gateway -> statement(sql, gateway)));
+        } else {
+            print(atMostOnce(sql));
+        }
+    }
+
+    /** Runs work that is safe to repeat, at a gateway that has the session's state. */
+    private <T> T inSession(Function<GatewaySession, T> work) {
+        return gateways.withFailover(gateway -> {
+            log.replayAt(gateway);
+            return work.apply(gateway);
+        });
+    }
+
+    private ResultTable atMostOnce(String sql) {
+        var gateway = inSession(ready -> ready);
+        try {
+            return statement(sql, gateway);
+        } catch (CodedException failed) {
+            if (failed.code() != ErrorCode.GATEWAY_UNAVAILABLE) {
+                throw failed;
+            }
+            throw new CodedException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The statement may have taken effect. Repeat a load only with its key. (%s)"
+                            .formatted(failed.reason()));
+        }
+    }
+
+    private void query(String sql) {
+        var preview = inSession(gateway -> {
+            var run = QueryRequest.of(sql).announced();
+            return watcher.follow(gateway, run.id(), () -> PreviewReply.of(gateway, run, format, mostRows));
+        });
+        output.accept(preview.table(), preview.table().in(format));
+        progress.note(preview.summary());
+    }
+
+    private ResultTable statement(String sql, GatewaySession gateway) {
+        busyWith = gateway;
+        try {
+            return log.record(
+                    gateway,
+                    sql,
+                    () -> gateway.withResultOf(
+                            sql, result -> ResultTable.of(List.of(result.columns()), result.collectAsList())));
+        } finally {
+            busyWith = null;
+        }
+    }
+
+    /** A lone value, such as a plan, reads better without a box around it. */
+    private void print(ResultTable table) {
+        if (format == ResultTable.OutputFormat.TABLE
+                && table.rows().size() == 1
+                && table.columns().size() == 1
+                && table.rows().get(0).get(0).isTextual()) {
+            output.accept(table, table.rows().get(0).get(0).asText().stripTrailing() + "\n");
+        } else if (!table.columns().isEmpty()) {
+            output.accept(table, table.in(format));
+        }
+    }
+}

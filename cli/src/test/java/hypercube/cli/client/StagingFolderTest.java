@@ -1,0 +1,68 @@
+package hypercube.cli.client;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StagingFolderTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void anUnpublishedDraftLeavesNothingNotEvenParents() {
+        try (var draft = StagingFolder.of(folder.resolve("a/b"))) {
+            draft.append("rows", new byte[1]);
+        }
+        assertArrayEquals(new String[0], folder.toFile().list());
+    }
+
+    /** The disk has no inode to spare, so that even a folder cannot be made. Needs the right to mount. */
+    @Test
+    void aFullDiskIsNoBadOption() throws Exception {
+        assumeTrue(run("mount", "-t", "tmpfs", "-o", "nr_inodes=1", "tmpfs", folder.toString()) == 0);
+        try {
+            var full = assertThrows(CodedException.class, () -> StagingFolder.of(folder.resolve("out")));
+            assertEquals(ErrorCode.DISK_FULL, full.code());
+        } finally {
+            assertEquals(0, run("umount", folder.toString()));
+        }
+    }
+
+    @Test
+    void anEmptyFolderIsReplaced() throws IOException {
+        var target = Files.createDirectory(folder.resolve("empty"));
+        try (var draft = StagingFolder.of(target)) {
+            draft.append("rows", new byte[1]);
+            draft.publish();
+        }
+        assertArrayEquals(new String[] {"rows"}, target.toFile().list());
+    }
+
+    @Test
+    void ofTwoDraftsForOneTargetOnlyTheFirstIsPublished() {
+        var target = folder.resolve("a/b");
+        try (var first = StagingFolder.of(target);
+                var second = StagingFolder.of(target)) {
+            first.append("first", new byte[1]);
+            second.append("second", new byte[1]);
+            first.publish();
+            assertEquals(
+                    ErrorCode.OUTPUT_EXISTS,
+                    assertThrows(CodedException.class, second::publish).code());
+        }
+        assertArrayEquals(new String[] {"first"}, target.toFile().list());
+    }
+
+    private static int run(String... command) throws IOException, InterruptedException {
+        return new ProcessBuilder(command).start().waitFor();
+    }
+}

@@ -1,0 +1,94 @@
+package hypercube.cluster;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import hypercube.cluster.spec.ClusterSpec;
+import hypercube.cluster.spec.ClusterUsageException;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
+import hypercube.cluster.spec.SecretsFolder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Makes whichever of a secure cluster's keys are missing, so that a site may bring its own certificate. */
+public final class SecurityKeyGenerator {
+    private static final String ALIAS = "gateway";
+
+    private SecurityKeyGenerator() {}
+
+    public static SecretsFolder make(ClusterSpec layout)
+            throws IOException, InterruptedException, GeneralSecurityException {
+        var secrets = layout.secrets()
+                .orElseThrow(() -> ClusterUsageException.of("a cluster with 'secure = false' has no keys"));
+        Files.createDirectories(
+                secrets.folder(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        for (var file : new Path[] {secrets.secret(), secrets.operatorToken()}) {
+            if (!Files.exists(file)) {
+                writePrivately(file, random() + "\n");
+            }
+        }
+        Files.deleteIfExists(secrets.webPassword());
+        writePrivately(secrets.webPassword(), secrets.password("web") + "\n");
+        if (!Files.exists(secrets.certificate())) {
+            certify(layout, secrets);
+        }
+        return secrets;
+    }
+
+    /** One self-signed certificate that names every gateway. */
+    private static void certify(ClusterSpec layout, SecretsFolder secrets)
+            throws IOException, InterruptedException, GeneralSecurityException {
+        var names = layout.with(DaemonRole.GATEWAY).stream()
+                .map(Machine::address)
+                .map(address -> (address.matches("[\\d.]+") ? "ip:" : "dns:") + address)
+                .collect(Collectors.joining(","));
+        var file = secrets.folder().resolve("unfinished.p12");
+        var password = random();
+        var keytool = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+        var options = "-genkeypair -keyalg EC -validity 825 -dname CN=hypercube -ext bc:c -storepass:env PASSWORD";
+        keytool.command().addAll(List.of(options.split(" ")));
+        keytool.command().addAll(List.of("-alias", ALIAS, "-ext", "san=" + names, "-keystore", file.toString()));
+        keytool.environment().put("PASSWORD", password);
+        try {
+            var process = keytool.redirectErrorStream(true).start();
+            var output = new String(process.getInputStream().readAllBytes(), US_ASCII);
+            if (process.waitFor() != 0) {
+                throw new IOException("keytool failed: " + output);
+            }
+            var store = KeyStore.getInstance(file.toFile(), password.toCharArray());
+            var key = store.getKey(ALIAS, password.toCharArray());
+            writePrivately(secrets.privateKey(), pem("PRIVATE KEY", key.getEncoded()));
+            Files.writeString(
+                    secrets.certificate(),
+                    pem("CERTIFICATE", store.getCertificate(ALIAS).getEncoded()));
+        } finally {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    private static String pem(String kind, byte[] bytes) {
+        var body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(bytes);
+        return "-----BEGIN %s-----\n%s\n-----END %1$s-----\n".formatted(kind, body);
+    }
+
+    private static String random() {
+        var bytes = new byte[32];
+        new SecureRandom().nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+
+    private static void writePrivately(Path file, String text) throws IOException {
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        Files.writeString(file, text);
+    }
+}

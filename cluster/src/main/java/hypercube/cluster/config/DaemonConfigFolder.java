@@ -1,0 +1,76 @@
+package hypercube.cluster.config;
+
+import hypercube.cluster.spec.DaemonRole;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Optional;
+import org.apache.commons.io.FileUtils;
+
+/** The files that one daemon reads. They are written afresh before each start, so a wiped or old disk cannot matter. */
+public record DaemonConfigFolder(NodeContext site, DaemonRole role) {
+    public Path path() {
+        return site.folders().config().resolve(role.toString());
+    }
+
+    /** The daemon's main file of settings, for one that is told its name. */
+    public Path properties() {
+        return path().resolve(role + ".properties");
+    }
+
+    Path options() {
+        return path().resolve("jvm.options");
+    }
+
+    /** Empty unless the daemon must log in to ZooKeeper. */
+    Optional<Path> logins() {
+        return site.layout()
+                .secrets()
+                .filter(any -> List.of(DaemonRole.ZOOKEEPER, DaemonRole.FAILOVER, DaemonRole.MASTER)
+                        .contains(role))
+                .map(any -> path().resolve("logins.conf"));
+    }
+
+    public void write() throws IOException {
+        FileUtils.deleteDirectory(path().toFile());
+        Files.createDirectories(path());
+        Files.setPosixFilePermissions(path(), PosixFilePermissions.fromString("rwx------"));
+        Files.createDirectories(site.folders().scratch().resolve("tmp"));
+        Files.writeString(options(), new JvmCommand(site, role).optionsFile());
+        switch (role) {
+            case ZOOKEEPER -> ZooKeeperSettings.of(site).writeProperties(properties());
+            case MASTER -> SparkSettings.daemons(site).writeProperties(properties());
+            case WORKER -> writeWorker();
+            case GATEWAY -> SparkSettings.gateway(site).writeProperties(properties());
+            default -> {
+                // HDFS's servers refuse to start without these, though they may be empty.
+                for (var pages : List.of("hdfs", "journal", "datanode", "static")) {
+                    Files.createDirectories(path().resolve("webapps").resolve(pages));
+                }
+            }
+        }
+        if (logins().isPresent()) {
+            Files.writeString(
+                    logins().get(),
+                    ZooKeeperSettings.logins(site.layout().secrets().orElseThrow()));
+        }
+        HdfsSettings.of(site).writeXml(path().resolve("core-site.xml"));
+        Files.createSymbolicLink(path().resolve("hdfs-site.xml"), Path.of("core-site.xml"));
+        var logging = JvmCommand.runsOnSpark(role) ? "log4j2.properties" : "log4j.properties";
+        try (var in = DaemonConfigFolder.class.getResourceAsStream(logging)) {
+            Files.copy(in, path().resolve(logging), StandardCopyOption.REPLACE_EXISTING);
+        }
+    }
+
+    /** The worker's folder is also the SPARK_HOME from which it starts executors. */
+    private void writeWorker() throws IOException {
+        SparkSettings.daemons(site).writeProperties(properties());
+        Files.createSymbolicLink(path().resolve("jars"), site.build().lib());
+        var work = Files.createDirectories(site.folders().of(DaemonRole.WORKER));
+        Files.writeString(
+                work.resolve(SparkSettings.EXECUTOR_OPTIONS), new JvmCommand(site, DaemonRole.EXECUTOR).optionsFile());
+    }
+}

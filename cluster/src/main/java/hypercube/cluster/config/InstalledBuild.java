@@ -1,0 +1,56 @@
+package hypercube.cluster.config;
+
+import hypercube.gateway.heartbeat.HostProbe;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+
+/**
+ * The installed program.
+ *
+ * @param root holds {@code jvm.options}
+ * @param folder holds the jars: Spark's and ours in {@code lib}, those of HDFS's servers in {@code hdfs}
+ */
+public record InstalledBuild(Path root, Path folder) {
+    /** The build that the launcher started this process from. */
+    public static InstalledBuild current() {
+        return new InstalledBuild(
+                Path.of(System.getProperty("hypercube.root")), Path.of(System.getProperty("hypercube.build")));
+    }
+
+    public Path java() {
+        return Path.of(System.getProperty("java.home"), "bin", "java");
+    }
+
+    public Path lib() {
+        return folder.resolve("lib");
+    }
+
+    String sparkClassPath() throws IOException {
+        return jarsIn(lib());
+    }
+
+    /** In the same order on every machine, as a {@link ClassDataArchive} needs it. */
+    private static String jarsIn(Path folder) throws IOException {
+        try (var jars = Files.list(folder)) {
+            return jars.map(Path::toString).sorted().collect(Collectors.joining(File.pathSeparator));
+        }
+    }
+
+    /** Two jars of ours come too, for {@link OwnAddressSockets}. */
+    String hdfsClassPath() throws IOException {
+        return String.join(
+                File.pathSeparator,
+                jarsIn(folder.resolve("hdfs")),
+                jarOf(InstalledBuild.class),
+                jarOf(HostProbe.class));
+    }
+
+    private String jarOf(Class<?> ours) {
+        var jar = new File(
+                ours.getProtectionDomain().getCodeSource().getLocation().getPath());
+        return lib().resolve(jar.getName()).toString();
+    }
+}

@@ -1,0 +1,124 @@
+package hypercube.cluster.config;
+
+import hypercube.cluster.spec.DaemonRole;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** How the JVM of one role is started. */
+public record JvmCommand(NodeContext site, DaemonRole role) {
+    /** In the environment of every process: the folder of the machine that it belongs to. */
+    public static final String MACHINE_VARIABLE = "HYPERCUBE_MACHINE";
+    /** Likewise its role; an executor inherits its worker's. */
+    public static final String ROLE_VARIABLE = "HYPERCUBE_ROLE";
+
+    static boolean runsOnSpark(DaemonRole role) {
+        return List.of(DaemonRole.NODE, DaemonRole.MASTER, DaemonRole.WORKER, DaemonRole.GATEWAY, DaemonRole.EXECUTOR)
+                .contains(role);
+    }
+
+    public int executorCores() {
+        return MachineResources.of(site).executorCores();
+    }
+
+    /** A process that appends whatever it prints to the role's log. */
+    public ProcessBuilder of(String mainClass, String... arguments) throws IOException {
+        var build = site.build();
+        var folders = site.folders();
+        var config = new DaemonConfigFolder(site, role);
+        var command = new ArrayList<>(List.of(
+                build.java().toString(),
+                "-Dhypercube.build=" + build.folder(),
+                "@" + build.root().resolve("jvm.options"),
+                "@" + config.options(),
+                mainClass));
+        command.addAll(List.of(arguments));
+
+        Files.createDirectories(folders.log(role).getParent());
+        var process = new ProcessBuilder(command)
+                .directory(Files.createDirectories(folders.root()).toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(folders.log(role).toFile()));
+        var environment = process.environment();
+        environment.keySet().removeIf(name -> name.startsWith("SPARK_") || name.startsWith("HADOOP_"));
+        environment.put(MACHINE_VARIABLE, folders.root().toString());
+        environment.put(ROLE_VARIABLE, role.toString());
+        environment.put("MALLOC_ARENA_MAX", "2");
+        environment.put("JAVA_HOME", System.getProperty("java.home"));
+        environment.put("SPARK_HOME", config.path().toString());
+        environment.put("SPARK_CONF_DIR", config.path().toString());
+        environment.put("SPARK_SCALA_VERSION", "2.13");
+        environment.put("SPARK_LOCAL_IP", site.machine().address());
+        environment.put("SPARK_LOCAL_HOSTNAME", site.machine().address());
+        if (role == DaemonRole.WORKER) {
+            environment.put("SPARK_LOCAL_DIRS", folders.shuffle().toString());
+        }
+        return process;
+    }
+
+    /** The JVM's options, as a file that {@code java @FILE} reads. */
+    String optionsFile() throws IOException {
+        var options = options();
+        var build = site.build();
+        var jars = runsOnSpark(role) ? build.sparkClassPath() : build.hdfsClassPath();
+        var config = new DaemonConfigFolder(site, role == DaemonRole.EXECUTOR ? DaemonRole.WORKER : role).path();
+        options.addAll(List.of("-cp", jars + File.pathSeparator + config));
+        return options.stream().map(option -> '"' + option + "\"\n").collect(Collectors.joining());
+    }
+
+    private List<String> options() {
+        var shares = MachineResources.of(site);
+        int heap = shares.heapMebibytes(role);
+        var options = new ArrayList<>(List.of(
+                "-Xmx" + heap + "m",
+                "-XX:-UsePerfData",
+                "-Djava.net.preferIPv4Stack=true",
+                "-Djava.io.tmpdir=" + site.folders().scratch().resolve("tmp"),
+                "-Dhypercube.root=" + site.build().root()));
+        if (runsOnSpark(role)) {
+            options.add(new ClassDataArchive(site).option());
+        } else {
+            options.add("-D" + OwnAddressSockets.ADDRESS_PROPERTY + "="
+                    + site.machine().address());
+        }
+        new DaemonConfigFolder(site, role)
+                .logins()
+                .ifPresent(file -> options.addAll(
+                        List.of("-Djava.security.auth.login.config=" + file, "-Dzookeeper.fips-mode=false")));
+        options.addAll(
+                switch (role) {
+                    // Tiles and indexes are large arrays that are probed at random: throughput and few TLB misses.
+                    case EXECUTOR ->
+                        List.of(
+                                "-Xms" + heap + "m",
+                                "-XX:+UseG1GC",
+                                "-XX:G1HeapRegionSize=4m",
+                                "-XX:+UseTransparentHugePages",
+                                "-XX:MetaspaceSize=256m",
+                                // The compilers share the join's cores. Its loops are hot at once; Spark's need not be.
+                                "-XX:Tier3InvocationThreshold=1000",
+                                "-XX:Tier3CompileThreshold=6000",
+                                "-XX:Tier4InvocationThreshold=200000",
+                                "-XX:Tier4CompileThreshold=600000",
+                                "-XX:Tier4BackEdgeThreshold=600000",
+                                "-XX:ActiveProcessorCount=" + shares.executorCores());
+                    // A long pause here would look like death to everybody else.
+                    case GATEWAY -> List.of("-XX:+UseG1GC", "-XX:MetaspaceSize=256m", "-XX:+ExitOnOutOfMemoryError");
+                    case NAMENODE -> List.of("-XX:+UseG1GC", "-Xms64m", "-XX:+ExitOnOutOfMemoryError");
+                    // Checksums need the optimising compiler.
+                    case DATANODE -> small("-XX:TieredStopAtLevel=4");
+                    default -> small("-XX:TieredStopAtLevel=1");
+                });
+        return options;
+    }
+
+    private static List<String> small(String compiler) {
+        return List.of(
+                "-Xms24m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2", "-XX:+ExitOnOutOfMemoryError", compiler);
+    }
+}

@@ -1,0 +1,33 @@
+package hypercube.cluster.daemon;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.report.HttpRequests;
+import hypercube.cluster.spec.Port;
+import java.io.IOException;
+import java.util.Map;
+
+/** What an HDFS daemon on this machine says about itself. */
+record HdfsJmxClient(NodeContext site, Port port) {
+    /** @throws IOException also if the daemon has not got far enough to have the bean */
+    JsonNode read(String service, String name) throws IOException {
+        return ask("qry=Hadoop:service=%s,name=%s".formatted(service, name));
+    }
+
+    /** One attribute, from a bean whose others are costly. */
+    String read(String service, String name, String attribute) throws IOException {
+        return ask("get=Hadoop:service=%s,name=%s::%s".formatted(service, name, attribute))
+                .path(attribute)
+                .asText();
+    }
+
+    private JsonNode ask(String query) throws IOException {
+        var url = site.endpoint(port) + "/jmx?" + query;
+        var bean =
+                new HttpRequests(site.layout().patience(), Map.of()).json(url).at("/beans/0");
+        if (bean.isMissingNode()) {
+            throw new IOException("it is still starting");
+        }
+        return bean;
+    }
+}

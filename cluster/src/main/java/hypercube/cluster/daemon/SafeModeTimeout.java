@@ -1,0 +1,38 @@
+package hypercube.cluster.daemon;
+
+import hypercube.cluster.config.HdfsSettings;
+import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.spec.Port;
+import java.io.IOException;
+import java.net.URI;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.SafeModeAction;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+
+/**
+ * Bounds a starting NameNode's wait for two copies of every block. After a loss some blocks have only one, and only a
+ * NameNode that has stopped waiting makes another. So the wait ends once no DataNode has arrived for a while.
+ */
+final class SafeModeTimeout {
+    private final NodeContext site;
+    private int datanodes;
+    private long sinceNanos;
+
+    SafeModeTimeout(NodeContext site) {
+        this.site = site;
+    }
+
+    /** HDFS refuses to leave if DataNodes hold blocks newer than its log, which would mean that the log lost them. */
+    void stillOn(int liveDatanodes) throws IOException {
+        if (liveDatanodes != datanodes || liveDatanodes < 2) {
+            datanodes = liveDatanodes;
+            sinceNanos = System.nanoTime();
+        } else if (System.nanoTime() - sinceNanos > site.layout().patience().toNanos()) {
+            sinceNanos = System.nanoTime();
+            var namenode = URI.create("hdfs://" + site.endpoint(Port.NAMENODE));
+            try (var hdfs = FileSystem.newInstance(namenode, HdfsSettings.impatientClient(site))) {
+                ((DistributedFileSystem) hdfs).setSafeMode(SafeModeAction.LEAVE, false);
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package hypercube.cluster.node;
+
+import hypercube.cluster.config.ClassDataArchive;
+import hypercube.cluster.config.InstalledBuild;
+import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.daemon.Daemon;
+import hypercube.cluster.daemon.DataNodeDaemon;
+import hypercube.cluster.daemon.FailoverDaemon;
+import hypercube.cluster.daemon.GatewayDaemon;
+import hypercube.cluster.daemon.JournalDaemon;
+import hypercube.cluster.daemon.MasterDaemon;
+import hypercube.cluster.daemon.NameNodeDaemon;
+import hypercube.cluster.daemon.WorkerDaemon;
+import hypercube.cluster.daemon.ZooKeeperDaemon;
+import hypercube.cluster.report.NodeStatusClient;
+import hypercube.cluster.spec.ClusterFile;
+import hypercube.cluster.spec.DaemonRole;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+
+/** One machine's part of a cluster. */
+public final class ClusterNode {
+    private ClusterNode() {}
+
+    /** Takes the cluster file and the machine's name. */
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        run(Path.of(arguments[0]), arguments[1]);
+    }
+
+    /** Runs until the JVM is told to stop, and then takes its daemons with it. */
+    public static void run(Path clusterFile, String name) throws IOException, InterruptedException {
+        var layout = ClusterFile.read(clusterFile);
+        var site = new NodeContext(layout, layout.machine(name), InstalledBuild.current());
+        var peers = new NodeStatusClient(layout);
+        var daemons = new EnumMap<DaemonRole, DaemonSupervisor>(DaemonRole.class);
+        for (var role : layout.rolesOf(site.machine())) {
+            daemons.put(role, new DaemonSupervisor(site, role, daemon(role, site, peers)));
+        }
+
+        // Holding the port proves that no other supervisor runs here, so what is left are a dead one's orphans.
+        var server = NodeStatusServer.bind(site, daemons);
+        var processes = new MachineProcesses(site.folders());
+        processes.kill(role -> role != DaemonRole.NODE);
+        server.start();
+
+        var threads = new ArrayList<Thread>();
+        daemons.forEach((role, supervision) -> threads.add(new Thread(supervision, role.toString())));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(threads, processes)));
+        for (var thread : threads) {
+            thread.setUncaughtExceptionHandler((any, error) -> {
+                error.printStackTrace();
+                System.exit(1);
+            });
+            thread.start();
+        }
+        try {
+            new ClassDataArchive(site).ensure();
+        } catch (IOException readOnly) {
+            System.err.println("executors will start more slowly, for want of a class archive: " + readOnly);
+        }
+        Thread.currentThread().join();
+    }
+
+    private static void stop(List<Thread> threads, MachineProcesses processes) {
+        threads.forEach(Thread::interrupt);
+        try {
+            processes.kill(role -> role != DaemonRole.NODE);
+        } catch (IOException | InterruptedException failure) {
+            System.err.println("could not stop every daemon: " + failure);
+        }
+    }
+
+    private static Daemon daemon(DaemonRole role, NodeContext site, NodeStatusClient peers) {
+        return switch (role) {
+            case ZOOKEEPER -> new ZooKeeperDaemon(site, peers);
+            case JOURNAL -> new JournalDaemon(site, peers);
+            case NAMENODE -> new NameNodeDaemon(site, peers);
+            case FAILOVER -> new FailoverDaemon(site, peers);
+            case DATANODE -> new DataNodeDaemon(site, peers);
+            case MASTER -> new MasterDaemon(site, peers);
+            case WORKER -> new WorkerDaemon(site, peers);
+            case GATEWAY -> new GatewayDaemon(site, peers);
+            case NODE, EXECUTOR, ARCHIVER -> throw new IllegalArgumentException(role + " is not supervised by a node");
+        };
+    }
+}

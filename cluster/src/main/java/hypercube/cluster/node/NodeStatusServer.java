@@ -1,0 +1,168 @@
+package hypercube.cluster.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpServer;
+import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.daemon.GatewayDaemon;
+import hypercube.cluster.daemon.MasterDaemon;
+import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.HttpRequests;
+import hypercube.cluster.report.NodeReport;
+import hypercube.cluster.report.NodeStatusClient;
+import hypercube.cluster.report.QuorumMember;
+import hypercube.cluster.report.RunningProcess;
+import hypercube.cluster.spec.ClusterUsageException;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Port;
+import hypercube.gateway.heartbeat.HostProbe;
+import hypercube.gateway.quarantine.SupervisorClient;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+
+/** Answers {@link NodeStatusClient}. It tells how things are, and takes just one order: to found a cluster on empty disks. */
+final class NodeStatusServer {
+    private static final int THREADS = 8;
+    private static final int BACKLOG = 4096;
+
+    private final NodeContext site;
+    private final Map<DaemonRole, DaemonSupervisor> daemons;
+    private final HttpServer server;
+    private final byte[] password;
+
+    private NodeStatusServer(NodeContext site, Map<DaemonRole, DaemonSupervisor> daemons, HttpServer server) {
+        this.site = site;
+        this.daemons = daemons;
+        this.server = server;
+        this.password = NodeStatusClient.password(site.layout()).getBytes(UTF_8);
+    }
+
+    static NodeStatusServer bind(NodeContext site, Map<DaemonRole, DaemonSupervisor> daemons) {
+        System.setProperty("sun.net.httpserver.nodelay", "true");
+        // A caller that freezes in mid-request must not keep a thread.
+        System.setProperty(
+                "sun.net.httpserver.maxReqTime",
+                Long.toString(site.layout().patience().toSeconds()));
+        var address =
+                new InetSocketAddress(site.machine().address(), site.layout().port(Port.NODE));
+        var other = new InetSocketAddress(site.others(DaemonRole.JOURNAL).get(0).address(), 0);
+        if (!address.isUnresolved()
+                && address.getAddress().isLoopbackAddress()
+                && !other.isUnresolved()
+                && !other.getAddress().isLoopbackAddress()) {
+            throw ClusterUsageException.of(
+                    "here %s means %s, which other machines cannot reach. Mend /etc/hosts, or list 'addresses' in the cluster file",
+                    site.machine().address(), address.getAddress().getHostAddress());
+        }
+        try {
+            return new NodeStatusServer(site, daemons, HttpServer.create(address, BACKLOG));
+        } catch (IOException refused) {
+            throw ClusterUsageException.of(
+                    "cannot listen on %s (%s). Is this machine %s, and is its node not running already?",
+                    site.endpoint(Port.NODE), refused.getMessage(), site.machine());
+        }
+    }
+
+    void start() {
+        answer("GET", "report", this::report);
+        answer("POST", "found", this::found);
+        var layout = site.layout();
+        var witness = new HostProbe(layout.port(Port.NODE), layout.patience().dividedBy(5));
+        answer("GET", "silence/", name -> witness.isSilent(layout.machine(name).address()));
+        daemons.forEach((role, supervision) -> {
+            answer("GET", "health/" + role, supervision::health);
+            answer("GET", "member/" + role, () -> member(supervision));
+            if (supervision.daemon() instanceof MasterDaemon master) {
+                answer(
+                        "GET",
+                        "enrolment/",
+                        name -> master.enrolment(site.layout().machine(name)).orElse(null));
+            } else if (supervision.daemon() instanceof GatewayDaemon gateway) {
+                answer(
+                        "GET",
+                        SupervisorClient.PATH,
+                        fingerprint -> gateway.quarantined(fingerprint).orElse(null));
+            }
+        });
+        server.setExecutor(Executors.newFixedThreadPool(THREADS));
+        server.start();
+    }
+
+    private NodeReport report() throws IOException {
+        var health = new EnumMap<DaemonRole, DaemonHealth>(DaemonRole.class);
+        daemons.forEach((role, supervision) -> health.put(role, supervision.health()));
+        var processes = new ArrayList<>(new MachineProcesses(site.folders()).list());
+        processes.removeIf(process -> process.role() == DaemonRole.NODE || process.role() == DaemonRole.ARCHIVER);
+        processes.add(
+                0,
+                new RunningProcess(
+                        DaemonRole.NODE,
+                        ProcessHandle.current().pid(),
+                        site.folders().root().toString()));
+        var crashLoops =
+                daemons.values().stream().flatMap(DaemonSupervisor::crashLoops).toList();
+        return new NodeReport(health, processes, crashLoops, formatted());
+    }
+
+    private QuorumMember member(DaemonSupervisor supervision) throws IOException {
+        return new QuorumMember(
+                site.machine().name(),
+                supervision.health(),
+                supervision.daemon().replica().orElse(null));
+    }
+
+    private boolean formatted() throws IOException {
+        for (var role : List.of(DaemonRole.JOURNAL, DaemonRole.NAMENODE)) {
+            if (daemons.containsKey(role)
+                    && daemons.get(role).daemon().replica().isPresent()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Null, which is no answer, if there is a file system here. */
+    private Boolean found() throws IOException {
+        if (formatted()) {
+            return null;
+        }
+        daemons.values().forEach(supervision -> supervision.daemon().found());
+        return true;
+    }
+
+    private interface Response {
+        Object about(String restOfPath) throws Exception;
+    }
+
+    private void answer(String method, String path, Callable<Object> answer) {
+        answer(method, path, any -> answer.call());
+    }
+
+    private void answer(String method, String path, Response answer) {
+        server.createContext("/" + path, exchange -> {
+            try (exchange) {
+                var shown =
+                        Objects.toString(exchange.getRequestHeaders().getFirst(NodeStatusClient.PASSWORD_HEADER), "");
+                if (!MessageDigest.isEqual(password, shown.getBytes(UTF_8))
+                        || !exchange.getRequestMethod().equals(method)) {
+                    exchange.sendResponseHeaders(403, -1);
+                    return;
+                }
+                var rest = exchange.getRequestURI().getPath().substring(1 + path.length());
+                var body = HttpRequests.JSON.writeValueAsBytes(answer.about(rest));
+                exchange.sendResponseHeaders(200, body.length);
+                exchange.getResponseBody().write(body);
+            } catch (Exception failure) {
+                throw new IOException(failure);
+            }
+        });
+    }
+}

@@ -1,0 +1,153 @@
+package hypercube.cluster.report;
+
+import hypercube.cluster.spec.ClusterSpec;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Who is up and who leads. {@code reports} lacks the machines of which nothing is known. */
+public record ClusterStatus(ClusterSpec layout, Map<Machine, NodeReport> reports) {
+    private static final DaemonHealth UNKNOWN =
+            DaemonHealth.of(DaemonHealth.State.SILENT, "its supervisor does not answer");
+    private static final int MOST_PROBLEMS_SHOWN = 12;
+
+    /** Whether loads and queries can run. */
+    public boolean ready() {
+        return count(DaemonRole.NAMENODE, health -> health.leader() && health.serves()) > 0
+                && count(DaemonRole.MASTER, health -> health.leader() && health.serves()) > 0
+                && count(DaemonRole.DATANODE, DaemonHealth::serves) >= 2
+                && count(DaemonRole.WORKER, DaemonHealth::serves) > 0
+                && count(DaemonRole.GATEWAY, DaemonHealth::serves) > 0;
+    }
+
+    /** Whether every daemon is up and all data has all of its copies, so that any one machine may be lost. */
+    public boolean whole() {
+        return ready() && problems().isEmpty();
+    }
+
+    public List<String> problems() {
+        var problems = new ArrayList<String>();
+        for (var machine : layout.machines()) {
+            var report = reports.get(machine);
+            if (report == null
+                    || report.daemons().isEmpty() && !layout.rolesOf(machine).isEmpty()) {
+                problems.add(machine + (report == null ? " is down or out of reach" : "'s supervisor does not answer"));
+                continue;
+            }
+            report.crashLoops().forEach(loop -> problems.add(machine + " " + loop.text()));
+            report.daemons().forEach((role, health) -> {
+                if (health.state() != DaemonHealth.State.UP && !keepsDying(report, role)) {
+                    problems.add("%s %s is %s: %s".formatted(machine, role, health.state(), health.detail()));
+                }
+            });
+        }
+        return problems;
+    }
+
+    /** The crash loops that have had another death since {@code earlier}, in words. */
+    public List<String> crashLoopsSince(ClusterStatus earlier) {
+        var loops = new ArrayList<String>();
+        reports.forEach((machine, report) -> {
+            var before = earlier.reports.get(machine);
+            report.crashLoops().stream()
+                    .filter(loop -> before != null && !before.crashLoops().contains(loop))
+                    .forEach(loop -> loops.add(machine + " " + loop.text()));
+        });
+        return loops;
+    }
+
+    /** On one line. */
+    public String firstProblems() {
+        var problems = problems();
+        var first = problems.stream().limit(3).collect(Collectors.joining("; "));
+        return problems.size() > 3 ? first + "; and " + (problems.size() - 3) + " more" : first;
+    }
+
+    public Map<String, Object> fields() {
+        var processes = new ArrayList<Map<String, Object>>();
+        reports.forEach((machine, report) -> report.processes().forEach(process -> {
+            var health = health(report, process.role());
+            var fields = new LinkedHashMap<String, Object>();
+            fields.put("machine", machine.name());
+            fields.put("role", process.role().toString());
+            fields.put("pid", process.pid());
+            fields.put("dir", process.dir());
+            fields.put("address", machine.address());
+            fields.put("state", health.state().toString());
+            fields.put("leader", health.leader());
+            processes.add(fields);
+        }));
+        var fields = new LinkedHashMap<String, Object>();
+        fields.put("ready", ready());
+        fields.put("whole", whole());
+        fields.put("gateways", layout.gatewayUrls());
+        fields.put("problems", problems());
+        fields.put("processes", processes);
+        return fields;
+    }
+
+    public String text() {
+        var lines = new ArrayList<String>();
+        lines.add("%s: %d of %d machines are up."
+                .formatted(verdict(), reports.size(), layout.machines().size()));
+        lines.add("");
+        lines.add("%-10s %9s  %s".formatted("role", "up", "leader"));
+        for (var role : DaemonRole.values()) {
+            if (!layout.with(role).isEmpty()) {
+                var up = count(role, DaemonHealth::serves) + "/"
+                        + layout.with(role).size();
+                lines.add("%-10s %9s  %s".formatted(role, up, leaders(role)).stripTrailing());
+            }
+        }
+        lines.add("%-10s %9d".formatted(DaemonRole.EXECUTOR, executors()));
+        lines.add("");
+        lines.add("Gateways: " + String.join("  ", layout.gatewayUrls()));
+        var problems = problems();
+        problems.stream().limit(MOST_PROBLEMS_SHOWN).forEach(problem -> lines.add("! " + problem));
+        if (problems.size() > MOST_PROBLEMS_SHOWN) {
+            lines.add("! and %d more; --json lists them all".formatted(problems.size() - MOST_PROBLEMS_SHOWN));
+        }
+        return String.join("\n", lines);
+    }
+
+    private String verdict() {
+        return whole() ? "Ready" : ready() ? "Ready, but not whole" : "Not ready";
+    }
+
+    private String leaders(DaemonRole role) {
+        return reports.entrySet().stream()
+                .filter(entry -> health(entry.getValue(), role).leader())
+                .map(entry ->
+                        (entry.getKey() + " " + health(entry.getValue(), role).detail()).strip())
+                .collect(Collectors.joining(", "));
+    }
+
+    private long executors() {
+        return reports.values().stream()
+                .flatMap(report -> report.processes().stream())
+                .filter(process -> process.role() == DaemonRole.EXECUTOR)
+                .count();
+    }
+
+    private long count(DaemonRole role, Predicate<DaemonHealth> condition) {
+        return reports.values().stream()
+                .filter(report -> condition.test(health(report, role)) && !keepsDying(report, role))
+                .count();
+    }
+
+    /** Such a daemon is not counted on, even at a moment when it answers. */
+    private static boolean keepsDying(NodeReport report, DaemonRole role) {
+        return report.crashLoops().stream().anyMatch(loop -> loop.disables() == role);
+    }
+
+    private static DaemonHealth health(NodeReport report, DaemonRole role) {
+        boolean unsupervised = role == DaemonRole.NODE || role == DaemonRole.EXECUTOR;
+        return report.daemons()
+                .getOrDefault(role, unsupervised && !report.daemons().isEmpty() ? DaemonHealth.UP : UNKNOWN);
+    }
+}

@@ -1,0 +1,48 @@
+package hypercube.cluster.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URL;
+import java.time.Duration;
+import java.util.Map;
+
+/** Small requests with a time limit, from a JVM that must stay small. Any answer but success is an IOException. */
+public record HttpRequests(Duration timeout, Map<String, String> headers) {
+    public static final ObjectMapper JSON = new ObjectMapper();
+
+    /** The server is there, and says why it cannot serve now. */
+    public static final class Unavailable extends IOException {
+        private static final long serialVersionUID = 1;
+
+        Unavailable(String reason) {
+            super(reason);
+        }
+    }
+
+    public JsonNode json(String url) throws IOException {
+        return JSON.readTree(send("GET", url));
+    }
+
+    public byte[] send(String method, String url) throws IOException {
+        var connection = (HttpURLConnection) new URL("http://" + url).openConnection(Proxy.NO_PROXY);
+        connection.setRequestMethod(method);
+        connection.setInstanceFollowRedirects(false);
+        connection.setConnectTimeout((int) timeout.toMillis());
+        connection.setReadTimeout((int) timeout.toMillis());
+        headers.forEach(connection::setRequestProperty);
+        if (connection.getResponseCode() == HttpURLConnection.HTTP_UNAVAILABLE) {
+            try (var reason = connection.getErrorStream()) {
+                throw new Unavailable(
+                        reason == null ? url + " is unavailable" : new String(reason.readAllBytes(), UTF_8).strip());
+            }
+        }
+        try (var body = connection.getInputStream()) {
+            return body.readAllBytes();
+        }
+    }
+}

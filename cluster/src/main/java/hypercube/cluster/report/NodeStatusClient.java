@@ -1,0 +1,101 @@
+package hypercube.cluster.report;
+
+import hypercube.cluster.spec.ClusterSpec;
+import hypercube.cluster.spec.DaemonRole;
+import hypercube.cluster.spec.Machine;
+import hypercube.cluster.spec.Port;
+import hypercube.gateway.quarantine.SupervisorClient;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+
+/** Asks machines' supervisors, all at once. A machine that does not answer in time is left out of the result. */
+public final class NodeStatusClient {
+    public static final String PASSWORD_HEADER = SupervisorClient.PASSWORD_HEADER;
+
+    private final ClusterSpec layout;
+    private final HttpRequests http;
+    private final ExecutorService askers = Executors.newCachedThreadPool(task -> {
+        var thread = new Thread(task, "ask-peer");
+        thread.setDaemon(true);
+        return thread;
+    });
+
+    public NodeStatusClient(ClusterSpec layout) {
+        this.layout = layout;
+        this.http = new HttpRequests(layout.patience().dividedBy(4), Map.of(PASSWORD_HEADER, password(layout)));
+    }
+
+    /** What supervisors show each other; empty in a cluster without secrets. */
+    public static String password(ClusterSpec layout) {
+        return layout.secrets().map(secrets -> secrets.password("node")).orElse("");
+    }
+
+    public Map<Machine, NodeReport> reports(List<Machine> machines) {
+        return ask(machines, "GET", "report", NodeReport.class);
+    }
+
+    public Map<Machine, DaemonHealth> health(DaemonRole role) {
+        return ask(layout.with(role), "GET", "health/" + role, DaemonHealth.class);
+    }
+
+    public long count(DaemonRole role, Predicate<DaemonHealth> condition) {
+        return health(role).values().stream().filter(condition).count();
+    }
+
+    public boolean haveLeader(DaemonRole role) {
+        return count(role, DaemonHealth::leader) > 0;
+    }
+
+    public List<QuorumMember> members(DaemonRole role, List<Machine> machines) {
+        return List.copyOf(
+                ask(machines, "GET", "member/" + role, QuorumMember.class).values());
+    }
+
+    /** Empty while no master leads. */
+    public Optional<MasterRegistration> enrolment(Machine machine) {
+        return ask(layout.with(DaemonRole.MASTER), "GET", "enrolment/" + machine.name(), MasterRegistration.class)
+                .values()
+                .stream()
+                .findFirst();
+    }
+
+    /** Whether the other coordinators find a machine silent too: some say so, and none denies it. */
+    public boolean confirmSilence(Machine suspect, Machine accuser) {
+        var others = layout.with(DaemonRole.ZOOKEEPER).stream()
+                .filter(machine -> !machine.equals(suspect) && !machine.equals(accuser))
+                .toList();
+        var opinions = ask(others, "GET", "silence/" + suspect.name(), Boolean.class);
+        return opinions.containsValue(true) && !opinions.containsValue(false);
+    }
+
+    /** Tells the machines that they are founding a new cluster, and returns those that heard. */
+    public List<Machine> found(List<Machine> machines) {
+        return List.copyOf(ask(machines, "POST", "found", Boolean.class).keySet());
+    }
+
+    private <T> Map<Machine, T> ask(List<Machine> machines, String method, String question, Class<T> type) {
+        var asked = new LinkedHashMap<Machine, CompletableFuture<Optional<T>>>();
+        for (var machine : machines) {
+            var url = layout.endpoint(machine, Port.NODE) + "/" + question;
+            asked.put(machine, CompletableFuture.supplyAsync(() -> ask(method, url, type), askers));
+        }
+        var answers = new LinkedHashMap<Machine, T>();
+        asked.forEach((machine, answer) -> answer.join().ifPresent(value -> answers.put(machine, value)));
+        return answers;
+    }
+
+    private <T> Optional<T> ask(String method, String url, Class<T> type) {
+        try {
+            return Optional.ofNullable(HttpRequests.JSON.readValue(http.send(method, url), type));
+        } catch (IOException silent) {
+            return Optional.empty();
+        }
+    }
+}

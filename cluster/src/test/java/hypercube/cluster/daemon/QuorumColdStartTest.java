@@ -1,0 +1,81 @@
+package hypercube.cluster.daemon;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.QuorumMember;
+import hypercube.cluster.report.ReplicaPosition;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class QuorumColdStartTest {
+    private static final Duration GRACE = Duration.ofSeconds(20);
+    private static final DaemonHealth WAITING = DaemonHealth.of(DaemonHealth.State.WAITING, "");
+    private static final int EMPTY = -1;
+
+    private static QuorumMember member(String name, int written) {
+        return new QuorumMember(name, WAITING, written == EMPTY ? null : new ReplicaPosition(1, 1, written, 1, ""));
+    }
+
+    private static QuorumMember running(QuorumMember member) {
+        return new QuorumMember(member.machine(), DaemonHealth.UP, member.disk());
+    }
+
+    /** Asks once a second, as a supervisor would, and returns the second in which it may start, or -1. */
+    private static int startsAfter(QuorumMember self, QuorumMember... others) {
+        var rule = new QuorumColdStart(3, GRACE);
+        for (int second = 0; second < 100; second++) {
+            try {
+                rule.admit(self, List.of(others), Duration.ofSeconds(second).toNanos());
+                return second;
+            } catch (NotReadyException notYet) {
+                assertFalse(notYet.getMessage().isBlank());
+            }
+        }
+        return -1;
+    }
+
+    @Test
+    void whateverTheDisksHoldExactlyOneMajorityStartsAndItHasTheLongestLog() {
+        for (int code = 0; code < 64; code++) {
+            int[] written = {code % 4 - 1, code / 4 % 4 - 1, code / 16 - 1};
+            int started = 0;
+            int formatted = 0;
+            int longestStarted = EMPTY;
+            int longest = EMPTY;
+            for (int i = 0; i < 3; i++) {
+                int j = (i + 1) % 3;
+                int k = (i + 2) % 3;
+                formatted += written[i] == EMPTY ? 0 : 1;
+                longest = Math.max(longest, written[i]);
+                if (startsAfter(member("m" + i, written[i]), member("m" + j, written[j]), member("m" + k, written[k]))
+                        >= 0) {
+                    started++;
+                    longestStarted = Math.max(longestStarted, written[i]);
+                }
+            }
+            assertEquals(formatted >= 2 ? 2 : 0, started);
+            assertTrue(started == 0 || longestStarted == longest);
+        }
+    }
+
+    @Test
+    void anEmptyDiskNeverStarts() {
+        assertEquals(-1, startsAfter(member("a", EMPTY), member("b", EMPTY), member("c", EMPTY)));
+        assertEquals(-1, startsAfter(member("a", EMPTY), running(member("b", 5))));
+    }
+
+    @Test
+    void aMajorityWaitsForTheAbsentButNotForEver() {
+        assertEquals(GRACE.toSeconds(), startsAfter(member("a", 5), member("b", 5)));
+        assertEquals(-1, startsAfter(member("a", 5)));
+    }
+
+    @Test
+    void nobodyJoinsARunningMajorityExceptThroughItsLeader() {
+        assertEquals(-1, startsAfter(member("a", 5), running(member("b", 9)), running(member("c", 1))));
+    }
+}

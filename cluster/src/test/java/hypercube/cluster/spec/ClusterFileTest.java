@@ -1,0 +1,92 @@
+package hypercube.cluster.spec;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.store.error.CodedException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterFileTest {
+    private static ClusterSpec parse(String text) {
+        return ClusterFile.parse(text, Path.of("/etc/hypercube"));
+    }
+
+    private static String names(ClusterSpec layout, DaemonRole role) {
+        return layout.with(role).toString();
+    }
+
+    @Test
+    void oneLineDescribesAThousandSecureMachines() {
+        var layout = parse("machines = rack[1-25]-node[01-40]");
+        assertEquals(1000, layout.with(DaemonRole.WORKER).size());
+        assertEquals(1000, layout.with(DaemonRole.DATANODE).size());
+        assertEquals("rack25-node40", layout.machines().get(999).address());
+        assertEquals("[rack1-node01, rack1-node02, rack1-node03]", names(layout, DaemonRole.JOURNAL));
+        assertEquals(
+                Path.of("/etc/hypercube/secrets"),
+                layout.secrets().orElseThrow().folder());
+        assertEquals(List.of(DaemonRole.DATANODE, DaemonRole.WORKER), layout.rolesOf(layout.machine("rack2-node07")));
+    }
+
+    @Test
+    void theFirstGatewayIsApartFromTheOtherLeaders() {
+        var layout = parse("machines = a, b, c");
+        assertEquals("[a, b]", names(layout, DaemonRole.NAMENODE));
+        assertEquals("[a, b]", names(layout, DaemonRole.MASTER));
+        assertEquals("[c, a]", names(layout, DaemonRole.GATEWAY));
+    }
+
+    @Test
+    void whatIsWrittenWins() {
+        var layout = parse("""
+                machines  = head[1-3], w[1-4]
+                addresses = 192.0.2.[1-7]
+                workers   = w[1-4]
+                gateways  = head[1-3]
+                data      = disk
+                secure    = false
+                port.gateway = 14000
+                spark.io.compression.codec = zstd
+                dfs.replication = 4
+                """);
+        assertEquals("[w1, w2, w3, w4]", names(layout, DaemonRole.DATANODE));
+        assertEquals("sc://192.0.2.3:14000", layout.gatewayUrls().get(2));
+        assertEquals(
+                Path.of("/etc/hypercube/disk/w1"),
+                layout.folders(layout.machine("w1")).root());
+        assertEquals(Map.of("spark.io.compression.codec", "zstd"), layout.sparkSettings());
+        assertEquals(Map.of("dfs.replication", "4"), layout.hadoopSettings());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            machines = a b                   | machines: name at least 3
+            machines = a b a                 | a is named twice
+            machines = n[9-1]                | runs backwards
+            machines = n[1-999][1-999]       | more than 10000 names
+            machines = a b ../c              | '../c' is neither a host name
+            addresses = x y                  | there are 2 for 4 machines
+            coordinators = m[1-4]            | name 3, 5 or 7
+            gateways = m1                    | gateways: name at least 2
+            masters = m1 m9                  | masters: m9 is not one of the machines
+            port.master = 8020               | port.namenode and port.master are both 8020
+            port.master = 80                 | from 1024 to 65535
+            worker.memory = 3                | at least 512m
+            secure = no                      | neither true nor false
+            data = hdfs://nn/data            | data: 'hdfs://nn/data' is a URL
+            secrets = s3a://b/keys           | secrets: 's3a://b/keys' is a URL
+            spark.hypercube.store = s3a://b/ | Cannot write to 's3a://b/'
+            gatways = m1 m2                  | there is no setting 'gatways'
+            """)
+    void aMistakeIsNamed(String line, String complaint) {
+        var refusal = assertThrows(CodedException.class, () -> parse("machines = m[1-4]\n" + line));
+        assertEquals(2, refusal.code().exitCode());
+        assertTrue(refusal.reason().contains(complaint), refusal.reason());
+    }
+}

@@ -1,0 +1,13 @@
+package hypercube.core.join;
+
+/** One of the join's nested loops. It extends a whole batch of the outer loop's tuples, and is resumable. */
+sealed interface JoinLoop permits IntersectLoop, ScanLoop {
+    /** Starts afresh, on a new outer batch. */
+    void open();
+
+    /** Refills its own batch, perhaps with nothing; false when the outer batch has no more to give. */
+    boolean next();
+
+    /** Drops what it remembers of the region. */
+    default void forget() {}
+}

@@ -1,0 +1,186 @@
+package hypercube.core.join;
+
+import hypercube.core.query.JoinQuery;
+import hypercube.core.tile.ColumnarRows;
+import hypercube.core.tile.ParallelLoop;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * The local join: nested loops that each bind a variable or take a row. Nearly every step misses the cache, so each loop
+ * works on a batch of partial tuples, whose misses overlap. There is no other intermediate result.
+ *
+ * <p>One thread uses one of these for region after region. After {@link #next}, the cursors stand on the tuple's rows.
+ */
+public final class LocalJoin {
+    private static final int MAX_BATCH_ROWS = 1024;
+    private static final int MAX_BATCH_RANGES = 8 * MAX_BATCH_ROWS;
+    private static final int BATCHES_BETWEEN_PULSES = 64;
+
+    /** What the join needs from the engine that it runs in. */
+    public interface Host {
+        /** Makes the test of one of the query's conditions, on the rows that the cursors stand on. */
+        BooleanSupplier condition(int condition, AtomCursor[] cursors);
+
+        /** Called every so often, also while nothing is found. The host may let other work go first. */
+        void pulse();
+
+        /** Throws if the join is no longer wanted. It is called very often and from any thread, so it must be cheap. */
+        void stopIfCancelled();
+    }
+
+    /** An atom's rows in a region. Its indexes are built on demand, and may be shared with other atoms and threads. */
+    public interface AtomInput {
+        ColumnarRows rows(ParallelLoop cores);
+
+        /** Whether the atom reads the same kind of tile, and so these rows too in some region. */
+        boolean isSharedWith(int atom);
+
+        TrieIndex index(Object identity, Supplier<TrieIndex> build);
+    }
+
+    private final JoinQuery query;
+    private final JoinOrder order;
+    private final Host host;
+    private final ParallelLoop cores;
+    private final AtomTrie[] tries;
+    private final IndexPlan shapes;
+    private final LoopNest nest;
+    private final TupleBatchView output;
+    private final long[] counts;
+    private int depth = -1;
+    private int untilPulse;
+
+    public LocalJoin(JoinQuery query, JoinOrder order, Host host, int batchRows) {
+        this.query = query;
+        this.order = order;
+        this.host = host;
+        this.cores = new ParallelLoop(host::stopIfCancelled);
+        this.shapes = IndexPlan.of(query, order);
+        this.tries = IntStream.range(0, query.size())
+                .mapToObj(atom -> new AtomTrie(atom, shapes.byAtom().get(atom)))
+                .toArray(AtomTrie[]::new);
+        this.nest = new LoopNest(
+                query,
+                order,
+                tries,
+                host,
+                Math.min(batchRows, Math.min(MAX_BATCH_ROWS, MAX_BATCH_RANGES / query.size())));
+        this.output = new TupleBatchView(query, tries, nest.innermost().batch());
+        this.counts = new long[output.batch.capacity];
+    }
+
+    public JoinQuery query() {
+        return query;
+    }
+
+    public JoinOrder order() {
+        return order;
+    }
+
+    /** For those who prepare its inputs at length. */
+    public void pulse() {
+        host.stopIfCancelled();
+        host.pulse();
+    }
+
+    public AtomCursor[] cursors() {
+        return output.cursors;
+    }
+
+    /** Begins the given parts of the join of one input for each atom. */
+    public void start(List<? extends AtomInput> inputs, PartRange parts) {
+        release();
+        // Threads that arrive together begin with different atoms, and so build their indexes side by side.
+        int offset = ThreadLocalRandom.current().nextInt(tries.length);
+        for (int turn = 0; turn < tries.length; turn++) {
+            AtomTrie trie = tries[(offset + turn) % tries.length];
+            trie.index = index(inputs.get(trie.atom), trie.atom);
+            if (trie.index.all() == 0) {
+                return;
+            }
+            boolean divides = trie.atom == shapes.first() && !order.division().sifted();
+            nest.root.blank(trie.atom)[0] = divides ? trie.index.of(parts) : trie.index.all();
+        }
+        nest.root.size = 1;
+        depth = 0;
+        nest.levels.get(0).loop().open();
+    }
+
+    public boolean next() {
+        return ++output.current < output.batch.size || nextBatch();
+    }
+
+    /** How many times the tuple in hand is in the result. */
+    public long count() {
+        return counts[output.current];
+    }
+
+    /** Lets go of the rows and indexes. */
+    public void release() {
+        depth = -1;
+        output.batch.clear();
+        output.reset();
+        nest.levels.forEach(level -> level.loop().forget());
+        for (AtomTrie trie : tries) {
+            trie.index = null;
+        }
+    }
+
+    private TrieIndex index(AtomInput input, int atom) {
+        ColumnarRows rows = input.rows(cores);
+        boolean servesAll = rows.masks() == null;
+        boolean borrows =
+                atom == shapes.first() && servesAll && shapes.twin() >= 0 && input.isSharedWith(shapes.twin());
+        IndexSchema shape = shapes.byAtom().get(borrows ? shapes.twin() : atom);
+        return input.index(List.of(shape, servesAll ? -1 : atom), () -> new TrieIndex(rows, atom, shape, cores));
+    }
+
+    private boolean nextBatch() {
+        output.current = 0;
+        output.reset();
+        while (depth >= 0) {
+            host.stopIfCancelled();
+            if (--untilPulse < 0) {
+                untilPulse = BATCHES_BETWEEN_PULSES;
+                host.pulse();
+            }
+            LoopNest.Level level = nest.levels.get(depth);
+            if (!level.loop().next()) {
+                depth--;
+            } else if (survives(level)) {
+                if (level == nest.innermost()) {
+                    multiply(level.batch());
+                    return true;
+                }
+                nest.levels.get(++depth).loop().open();
+            }
+        }
+        output.batch.clear();
+        return false;
+    }
+
+    private static boolean survives(LoopNest.Level level) {
+        for (int check = 0; check < level.checks().size() && level.batch().size > 0; check++) {
+            level.checks().get(check).apply(level.batch());
+        }
+        return level.batch().size > 0;
+    }
+
+    /** Atoms that were never scanned, and rows that stand for several, are multiplied out here. */
+    private void multiply(TupleBatch batch) {
+        Arrays.fill(counts, 0, batch.size, 1);
+        for (AtomTrie trie : tries) {
+            if (!JoinQuery.has(nest.scanned(), trie.atom) || trie.index.input.weights() != null) {
+                long[] ranges = batch.ranges(trie.atom);
+                for (int i = 0; i < batch.size; i++) {
+                    counts[i] = Math.multiplyExact(counts[i], trie.index.weight(ranges[i]));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+package hypercube.core.join;
+
+import hypercube.core.query.InequalityBound;
+import hypercube.core.query.JoinQuery;
+import hypercube.core.query.Measure;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The loops of an order, each with its batch and with the checks that can be made there. */
+final class LoopNest {
+    record Level(JoinLoop loop, TupleBatch batch, List<TupleFilter> checks) {}
+
+    /** One tuple, with all the rows that are to be joined. */
+    final TupleBatch root;
+
+    final List<Level> levels = new ArrayList<>();
+
+    private final JoinQuery query;
+    private final AtomTrie[] tries;
+    private final DeferredErrors errors;
+    private final int capacity;
+    /** By variable, where its value is found once it is bound. */
+    private final TupleValue[] values;
+    /** By atom, how many of its keys are bound. */
+    private final int[] depths;
+
+    private long scanned;
+    private final BitSet tested = new BitSet();
+
+    LoopNest(JoinQuery query, JoinOrder order, AtomTrie[] tries, LocalJoin.Host host, int capacity) {
+        this.query = query;
+        this.tries = tries;
+        this.errors = new DeferredErrors(host);
+        this.capacity = capacity;
+        this.root = new TupleBatch(null, query.size(), 1);
+        this.values = new TupleValue[query.variables().size()];
+        this.depths = new int[query.size()];
+        long everScanned = JoinQuery.setOf(order.steps().stream()
+                .filter(JoinOrder.Scan.class::isInstance)
+                .mapToInt(scan -> ((JoinOrder.Scan) scan).atom()));
+        for (JoinOrder.Step step : order.steps()) {
+            if (step instanceof JoinOrder.Narrow narrow) {
+                var probe = new IndexProbe(
+                        values[narrow.variable()], tries[narrow.atom()], depths[narrow.atom()]++, capacity);
+                innermost().checks.add(probe);
+                continue;
+            }
+            addConditions(everScanned);
+            TupleBatch outer = levels.isEmpty() ? root : innermost().batch;
+            TupleBatch batch = outer.inner(capacity);
+            JoinLoop loop = step instanceof JoinOrder.Scan scan
+                    ? loop(scan, outer, batch)
+                    : loop((JoinOrder.Intersect) step, outer, batch);
+            levels.add(new Level(loop, batch, new ArrayList<>()));
+        }
+        addConditions(everScanned);
+        TupleBatchView finished = new TupleBatchView(query, tries, innermost().batch);
+        tested.stream().forEach(condition -> innermost().checks.add(errors.strict(condition, finished)));
+    }
+
+    long scanned() {
+        return scanned;
+    }
+
+    Level innermost() {
+        return levels.get(levels.size() - 1);
+    }
+
+    private JoinLoop loop(JoinOrder.Intersect intersect, TupleBatch outer, TupleBatch batch) {
+        TupleValue[] sides = IntStream.of(JoinQuery.members(intersect.atoms()))
+                .mapToObj(atom -> new TupleValue(tries[atom], depths[atom]++))
+                .toArray(TupleValue[]::new);
+        values[intersect.variable()] = sides[0];
+        return new IntersectLoop(outer, batch, sides);
+    }
+
+    private JoinLoop loop(JoinOrder.Scan scan, TupleBatch outer, TupleBatch batch) {
+        int atom = scan.atom();
+        Map<Measure, List<ScanLoop.Limit>> limits = new LinkedHashMap<>();
+        if (scan.seek() != null) {
+            limits.put(scan.seek(), new ArrayList<>());
+        }
+        for (InequalityBound bound : query.bounds()) {
+            boolean upper = bound.low().atom() == atom;
+            Measure own = upper ? bound.low() : bound.high();
+            Measure other = upper ? bound.high() : bound.low();
+            if (own.atom() == atom && JoinQuery.has(scanned, other.atom())) {
+                limits.computeIfAbsent(own, none -> new ArrayList<>())
+                        .add(new ScanLoop.Limit(bound, upper, reading(other)));
+            }
+        }
+        List<ScanLoop.Window> windows = new ArrayList<>();
+        limits.forEach((measure, its) -> windows.add(new ScanLoop.Window(reading(measure), its, capacity)));
+        for (int variable : scan.binds()) {
+            values[variable] = tries[atom].reading(
+                    IndexSchema.IndexColumn.key(query.atom(atom).column(variable)));
+        }
+        scanned |= 1L << atom;
+        return new ScanLoop(outer, batch, tries[atom], windows);
+    }
+
+    private TupleValue reading(Measure measure) {
+        return tries[measure.atom()].reading(IndexSchema.IndexColumn.of(measure));
+    }
+
+    /** A condition is tested at the scan of its last atom; a late one, at the last scan of all. */
+    private void addConditions(long everScanned) {
+        TupleBatchView tuples = null;
+        for (int index = 0; index < query.conditions().size(); index++) {
+            JoinQuery.Condition condition = query.conditions().get(index);
+            if (!tested.get(index) && ((condition.late() ? everScanned : condition.atoms()) & ~scanned) == 0) {
+                tested.set(index);
+                tuples = tuples == null ? new TupleBatchView(query, tries, innermost().batch) : tuples;
+                innermost().checks.add(errors.lenient(index, tuples));
+            }
+        }
+    }
+}

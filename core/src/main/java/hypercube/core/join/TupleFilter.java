@@ -1,0 +1,6 @@
+package hypercube.core.join;
+
+/** Drops those tuples of a loop's batch that cannot be part of the result. */
+interface TupleFilter {
+    void apply(TupleBatch batch);
+}

@@ -1,0 +1,70 @@
+package hypercube.core.plan;
+
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Cuts buckets finer than the grid does. That moves no extra row, and lets a cell be taken apart later: to work from
+ * disk piece by piece, or to share it among survivors that each fetch only their part.
+ */
+final class BucketRefinement {
+    private static final int MAX_POINTS = 100_000;
+    private static final int FEWEST_ROWS = 8;
+
+    private BucketRefinement() {}
+
+    /** Refinements by dimension, from none to the finest that has at most so many parts. */
+    static Stream<int[]> steps(ShareAssignment shares, int maxParts) {
+        int[] none = new int[shares.layout().dimensions().size()];
+        Arrays.fill(none, 1);
+        double limit = Math.min(maxParts, (double) MAX_POINTS / shares.points());
+        return Stream.iterate(none, Objects::nonNull, last -> finer(shares, last, limit));
+    }
+
+    static int[] finest(ShareAssignment shares, int maxParts) {
+        return steps(shares, maxParts).reduce((coarse, fine) -> fine).orElseThrow();
+    }
+
+    /** Of a point. */
+    static double parts(GridScheme layout, int[] refinement) {
+        return IntStream.range(0, refinement.length)
+                .mapToDouble(dimension -> Math.pow(refinement[dimension], layout.width(dimension)))
+                .reduce(1, (left, right) -> left * right);
+    }
+
+    /** Of one of the party's tiles. */
+    static double parts(GridScheme layout, int party, int[] refinement) {
+        double parts = 1;
+        for (GridScheme.DimensionUse hold : layout.parties().get(party).holds()) {
+            parts *= refinement[hold.dimension()];
+        }
+        return parts;
+    }
+
+    /** Cuts the dimension that lightens a part most for the parts that it adds; or returns null. */
+    private static int[] finer(ShareAssignment shares, int[] refinement, double limit) {
+        GridScheme layout = shares.layout();
+        double load = load(shares, refinement);
+        int[] best = null;
+        double bestGain = 0;
+        for (int dimension = 0; dimension < refinement.length && load > FEWEST_ROWS; dimension++) {
+            int[] finer = refinement.clone();
+            finer[dimension] += 1 + finer[dimension] / 8;
+            double gain = (load - load(shares, finer)) / Math.log(parts(layout, finer) / parts(layout, refinement));
+            boolean allowed = layout.dimensions().get(dimension) instanceof GridDimension.Keys;
+            if (allowed && parts(layout, finer) <= limit && gain > bestGain) {
+                best = finer;
+                bestGain = gain;
+            }
+        }
+        return best;
+    }
+
+    private static double load(ShareAssignment shares, int[] refinement) {
+        return shares.parties()
+                .mapToDouble(party -> shares.load(party) / parts(shares.layout(), party, refinement))
+                .sum();
+    }
+}

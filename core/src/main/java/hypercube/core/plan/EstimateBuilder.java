@@ -1,0 +1,121 @@
+package hypercube.core.plan;
+
+import hypercube.core.query.Atom;
+import hypercube.core.query.JoinQuery;
+import hypercube.core.report.JoinEstimate;
+import hypercube.core.route.RoutingGroup;
+import hypercube.core.shuffle.TileTotals;
+import hypercube.core.stats.AtomStatistics;
+import hypercube.core.stats.StatisticsCollector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Puts a block's estimate together from its survey, its plan and its mappers' counts. */
+public final class EstimateBuilder {
+    private final StatisticsCollector survey;
+    private final JoinQuery query;
+    private final double[] statedRows;
+    private final ClusterCapacity capacity;
+
+    /** @param statedRows by atom, its rows under the query's own filters alone */
+    public EstimateBuilder(StatisticsCollector survey, double[] statedRows, ClusterCapacity capacity) {
+        this.survey = survey;
+        this.query = survey.query();
+        this.statedRows = statedRows;
+        this.capacity = capacity;
+    }
+
+    /** For a block in which some atom has no rows. */
+    public JoinEstimate empty() {
+        Map<String, Integer> shares = new LinkedHashMap<>();
+        query.variables().forEach(variable -> shares.put(variable, 1));
+        var notes = List.of("An input has no rows that can join, so nothing is shuffled.");
+        return estimate(0, shares, new double[query.size()], new long[1], notes);
+    }
+
+    /** @param announced the cells' rows, and any reserve for a loss */
+    public JoinEstimate of(GridPlan plan, TileTotals totals, long[] cellRows, long announced) {
+        long[] tileRows = totals.rows().values();
+        long[] shipped = new long[tileRows.length];
+        plan.grid().cells().stream()
+                .flatMapToInt(cell -> IntStream.of(cell.productive(tileRows).tiles()))
+                .forEach(tile -> shipped[tile] += tileRows[tile]);
+        var facts = new RelationStatistics(query, survey.profiles());
+        double[] copies = new double[query.size()];
+        for (RoutingGroup lane : plan.grid().routing().lanes()) {
+            double rows = IntStream.of(lane.firstTile())
+                    .flatMap(first -> IntStream.range(first, first + lane.refinement()))
+                    .mapToLong(tile -> shipped[tile])
+                    .sum();
+            IntStream.of(JoinQuery.members(lane.atoms()))
+                    .forEach(atom -> copies[atom] = rows / facts.rows(lane.atoms()));
+        }
+        List<String> notes = new ArrayList<>(filterNotes());
+        notes.addAll(plan.notes());
+        if (plan.siftings() > 0) {
+            notes.add("A cell is too large for memory, and is joined piece by piece.");
+        }
+        long reserve = announced - Arrays.stream(cellRows).sum();
+        if (reserve > 0) {
+            notes.add("Losing one executor may cost over half of the rows, so the estimate has %,d in reserve."
+                    .formatted(reserve));
+        }
+        return estimate(announced, plan.shares(), copies, cellRows, notes);
+    }
+
+    private List<String> filterNotes() {
+        double stated = Arrays.stream(statedRows).sum();
+        double surveyed =
+                survey.unpruned().stream().mapToDouble(AtomStatistics::rows).sum();
+        List<String> notes = new ArrayList<>();
+        if (surveyed < 0.99 * stated) {
+            notes.add("Filters derived from the conditions, and sending equal rows once, leave %,.0f of %,.0f rows."
+                    .formatted(surveyed, stated));
+        }
+        if (survey.filters() > 0) {
+            double pruned =
+                    survey.profiles().stream().mapToDouble(AtomStatistics::rows).sum();
+            notes.add("Pruning by %d key filters, of %,d bytes over all workers, leaves %,.0f of %,.0f rows."
+                    .formatted(survey.filters(), survey.filterBytes(), pruned, surveyed));
+        }
+        return notes;
+    }
+
+    private JoinEstimate estimate(
+            long rows, Map<String, Integer> shares, double[] copies, long[] cellRows, List<String> notes) {
+        int cells = cellRows.length;
+        int workers = capacity.workers().orElse(cells);
+        var sizes = new RelationStatistics(
+                query,
+                Arrays.stream(statedRows).mapToObj(AtomStatistics::ofSize).toList());
+        GridScheme textbook = new GridSchemeEnumerator(sizes, List.of()).separate();
+        return new JoinEstimate(
+                workers,
+                cells,
+                shares,
+                IntStream.range(0, query.size())
+                        .mapToObj(atom -> describe(atom, copies[atom]))
+                        .toList(),
+                rows,
+                Arrays.stream(cellRows).max().orElse(0),
+                Math.round(ShareSearch.best(
+                                sizes, textbook, capacity.workers().orElse(capacity.machines() * capacity.cores()))
+                        .rows()),
+                survey.bytes(),
+                survey.passes(),
+                notes);
+    }
+
+    private JoinEstimate.AtomEstimate describe(int index, double copies) {
+        Atom atom = query.atom(index);
+        var variables = atom.keys().stream()
+                .map(key -> query.variables().get(key.variable()))
+                .toList();
+        long rows = Math.round(survey.profiles().get(index).rows());
+        return new JoinEstimate.AtomEstimate(atom.name(), variables, rows, copies);
+    }
+}

@@ -1,0 +1,133 @@
+package hypercube.core.plan;
+
+import hypercube.core.join.JoinOrder;
+import hypercube.core.join.PartRange;
+import hypercube.core.join.SlicePartitioner;
+import hypercube.core.query.JoinQuery;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the order of a cell's loops, by a beam search over {@link PartialJoinOrder}s. Its guesses cost time when wrong, and never
+ * rows.
+ */
+final class JoinOrderOptimizer {
+    /** The beam is this wide over the square of the atoms, so that the search takes about as long for any query. */
+    private static final int EFFORT = 1024;
+
+    /** Enough to compare grids by. */
+    private static final int HASTY_EFFORT = 128;
+
+    private static final double HEAVY_FRACTION = 1.0 / PartRange.COUNT;
+    private static final double WORTH_GROUPING_ROWS = 8;
+
+    private final SelectivityEstimator odds;
+    private final PartialJoinOrder unshared;
+    private final Map<List<Double>, Double> loopNanos = new HashMap<>();
+
+    JoinOrderOptimizer(SelectivityEstimator odds) {
+        this.odds = odds;
+        this.unshared =
+                cheapest(Arrays.stream(odds.holders).mapToDouble(any -> 1).toArray(), EFFORT);
+    }
+
+    JoinOrder best(ShareAssignment shares) {
+        double[] byVariable = shares.byVariable();
+        PartialJoinOrder walk = cheapest(byVariable, EFFORT);
+        List<JoinOrder.Step> steps = new ArrayList<>(walk.steps());
+        var first = (JoinOrder.Scan) steps.get(0);
+        if (first.binds().isEmpty()) {
+            return new JoinOrder(steps, SlicePartitioner.WITHOUT_KEY, walk.seldomRead());
+        }
+        List<Integer> binds = first.binds().stream()
+                .sorted(Comparator.comparingInt((Integer variable) -> distance(steps, variable))
+                        .thenComparingInt(
+                                variable -> heavy(steps, variable, byVariable).cardinality()))
+                .toList();
+        steps.set(0, new JoinOrder.Scan(first.atom(), binds, null));
+        int key = binds.get(0);
+        boolean grouped = distance(steps, key) == 0
+                || odds.rows(first.atom()) >= WORTH_GROUPING_ROWS * odds.distinct(first.atom(), key);
+        var division =
+                new SlicePartitioner(grouped, heavy(steps, key, byVariable), odds.slots(first.atom(), key), false);
+        return new JoinOrder(steps, division, walk.seldomRead());
+    }
+
+    /** What the loops of all regions take together, if no band repeats a row. */
+    double loopNanos(ShareAssignment shares) {
+        double[] byVariable = shares.byVariable();
+        return loopNanos.computeIfAbsent(
+                Arrays.stream(byVariable).boxed().toList(),
+                key -> cheapest(byVariable, HASTY_EFFORT).loopNanos()
+                        * Arrays.stream(byVariable).reduce(1, (left, right) -> left * right));
+    }
+
+    /** As a join without a grid would come to them. */
+    int[] atoms() {
+        return new JoinOrder(unshared.steps(), SlicePartitioner.WITHOUT_KEY, 0).atoms(odds.query);
+    }
+
+    double tuples() {
+        return unshared.combinations();
+    }
+
+    /** The rows that joining pair by pair would shuffle: the inputs and the intermediates. */
+    double pairwiseRows() {
+        return IntStream.range(0, odds.query.size()).mapToDouble(odds::rows).sum() + unshared.intermediates();
+    }
+
+    /** A key brings much work if an atom whose rows are all taken has many rows of it. */
+    private BitSet heavy(List<JoinOrder.Step> steps, int variable, double[] shares) {
+        var heavy = new BitSet();
+        for (JoinOrder.Step step : steps) {
+            if (step instanceof JoinOrder.Scan scan && JoinQuery.has(odds.holders[variable], scan.atom())) {
+                odds.slotsAbove(scan.atom(), variable, HEAVY_FRACTION / shares[variable])
+                        .forEach(heavy::set);
+            }
+        }
+        return heavy;
+    }
+
+    /** The step that first looks a variable up; or 0, the best, if an intersection can keep what a lookup finds. */
+    private static int distance(List<JoinOrder.Step> steps, int variable) {
+        long intersected = steps.stream()
+                .mapToLong(step -> step instanceof JoinOrder.Intersect intersect ? intersect.atoms() : 0)
+                .filter(atoms -> Long.bitCount(atoms) > 1)
+                .reduce(0, (left, right) -> left | right);
+        return IntStream.range(0, steps.size())
+                .map(at -> steps.get(at) instanceof JoinOrder.Narrow narrow && narrow.variable() == variable
+                        ? (JoinQuery.has(intersected, narrow.atom()) ? 0 : at)
+                        : steps.size())
+                .min()
+                .orElseThrow();
+    }
+
+    private PartialJoinOrder cheapest(double[] shares, int effort) {
+        int width = Math.max(1, effort / odds.query.size() / odds.query.size());
+        PartialJoinOrder best = null;
+        for (List<PartialJoinOrder> beam = List.of(new PartialJoinOrder(odds, shares)); !beam.isEmpty(); ) {
+            List<PartialJoinOrder> longer = new ArrayList<>();
+            for (PartialJoinOrder walk : beam) {
+                List<PartialJoinOrder> ways = walk.extensions();
+                longer.addAll(ways);
+                PartialJoinOrder whole = ways.isEmpty() ? walk.finished() : null;
+                best = whole != null && (best == null || whole.price() < best.price()) ? whole : best;
+            }
+            Set<Object> places = new HashSet<>();
+            beam = longer.stream()
+                    .sorted(Comparator.comparingDouble(PartialJoinOrder::price))
+                    .filter(walk -> places.add(walk.place()))
+                    .limit(width)
+                    .toList();
+        }
+        return best;
+    }
+}

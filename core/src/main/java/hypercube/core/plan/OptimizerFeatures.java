@@ -1,0 +1,8 @@
+package hypercube.core.plan;
+
+/**
+ * What the planner may use beyond the textbook.
+ *
+ * @param eager use them wherever they apply, whatever they cost, so that tests on small data reach them
+ */
+public record OptimizerFeatures(boolean skew, boolean fold, boolean bands, boolean eager) {}

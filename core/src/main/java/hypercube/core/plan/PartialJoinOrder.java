@@ -1,0 +1,262 @@
+package hypercube.core.plan;
+
+import hypercube.core.join.JoinOrder;
+import hypercube.core.query.JoinQuery;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** The first steps of a join order, and what they would cost in one region. */
+final class PartialJoinOrder {
+    static final double INDEX_NANOS = 40;
+    /** A row of the first atom needs no hash table and seldom any sorting. */
+    private static final double SPARED_INDEX_NANOS = 15;
+
+    private static final double LOOKUP_NANOS = 15;
+    private static final double SEARCH_STEP_NANOS = 3;
+    private static final double ROW_NANOS = 6;
+    private static final double INTERSECTION_NANOS = 35;
+    private static final double SIFT_NANOS = 1.5;
+    private static final double CONDITION_NANOS = 30;
+    private static final double OUTPUT_NANOS = 30;
+    /** Nothing is known of a condition that implies no bound. */
+    private static final double CONDITION_PASSES = 0.7;
+    /** A scan in place of an intersection gives up the worst case's guarantee, and so must win clearly. */
+    private static final double DOUBT = 1.5;
+
+    private static final double WAITING_CORES = 32;
+    private static final double SELDOM = 0.25;
+
+    private final SelectivityEstimator odds;
+    private final IntermediateCardinality frontier;
+    private final List<JoinOrder.Step> steps = new ArrayList<>();
+    /** Lookups that can be made and have not been. */
+    private final List<JoinOrder.Narrow> owed = new ArrayList<>();
+
+    private final BitSet bound = new BitSet();
+    private long narrowed;
+    private long scanned;
+    private long seldomRead;
+    private double nanos;
+    private double intermediates;
+    /** The fraction of the work that may hang on a few rows of the first atom, which slices cannot divide. */
+    private double lump;
+
+    PartialJoinOrder(SelectivityEstimator odds, double[] shares) {
+        this.odds = odds;
+        this.frontier = new IntermediateCardinality(odds, shares);
+        this.nanos = indexNanos();
+    }
+
+    private PartialJoinOrder(PartialJoinOrder before) {
+        odds = before.odds;
+        frontier = new IntermediateCardinality(before.frontier);
+        steps.addAll(before.steps);
+        owed.addAll(before.owed);
+        bound.or(before.bound);
+        narrowed = before.narrowed;
+        scanned = before.scanned;
+        seldomRead = before.seldomRead;
+        nanos = before.nanos;
+        intermediates = before.intermediates;
+        lump = before.lump;
+    }
+
+    List<JoinOrder.Step> steps() {
+        return steps;
+    }
+
+    long seldomRead() {
+        return seldomRead;
+    }
+
+    /** With the least that its tuples will yet cost. */
+    double nanos() {
+        return nanos + OUTPUT_NANOS * frontier.tuples();
+    }
+
+    /** Without the indexes, which regions may share. */
+    double loopNanos() {
+        return Math.max(0, nanos() - indexNanos());
+    }
+
+    /** What walks are compared by: cores that wait for a straggler are as good as spent. */
+    double price() {
+        return nanos() * (1 + WAITING_CORES * lump);
+    }
+
+    /** The tuples, with the rows of atoms that are only counted multiplied out. */
+    double combinations() {
+        return frontier.combinations(odds.query.allAtoms() & ~scanned);
+    }
+
+    /** The partial tuples that there were before each variable was bound. */
+    double intermediates() {
+        return intermediates;
+    }
+
+    /** Walks that have come to the same place have the same ways on. */
+    Object place() {
+        return List.of(bound, scanned);
+    }
+
+    /** Each way to add one loop; none if all variables are bound and all tests made. */
+    List<PartialJoinOrder> extensions() {
+        List<PartialJoinOrder> ways = new ArrayList<>();
+        long reached = narrowed;
+        for (JoinOrder.Narrow narrow : owed) {
+            reached |= 1L << narrow.atom();
+        }
+        reached &= ~scanned;
+        long contested = 0;
+        boolean isConnected = false;
+        for (int variable = bound.nextClearBit(0);
+                variable < odds.holders.length;
+                variable = bound.nextClearBit(variable + 1)) {
+            long sides = odds.holders[variable] & reached;
+            int chosen = variable;
+            if (sides != 0) {
+                ways.add(extended(sides, walk -> walk.intersect(chosen, sides)));
+                contested |= Long.bitCount(sides) > 1 ? sides : 0;
+                isConnected = true;
+            }
+        }
+        for (int atom : JoinQuery.members(odds.tested & reached)) {
+            int unbound = unbound(atom).size();
+            if (unbound == 0 || unbound == 1 && odds.confinement(atom, scanned).seek() != null) {
+                double doubt = JoinQuery.has(contested, atom) ? DOUBT : 1;
+                ways.add(extended(1L << atom, walk -> walk.scan(atom, doubt)));
+            }
+        }
+        for (int atom : JoinQuery.members(isConnected ? 0 : odds.query.allAtoms() & ~reached & ~scanned)) {
+            if (steps.isEmpty()
+                    || JoinQuery.has(odds.tested, atom)
+                    || !unbound(atom).isEmpty()) {
+                ways.add(extended(0, walk -> walk.scan(atom, 1)));
+            }
+        }
+        return ways;
+    }
+
+    /** Makes the last lookups, and takes the rows that only the output needs. */
+    PartialJoinOrder finished() {
+        var walk = new PartialJoinOrder(this);
+        walk.settle(-1L, 0);
+        for (int atom : JoinQuery.members(odds.query.allAtoms() & ~scanned)) {
+            if (odds.query.atom(atom).listed()) {
+                walk.scan(atom, 1);
+            }
+        }
+        return walk;
+    }
+
+    /** A lookup waits while the loops that do not need it leave fewer tuples than it would. */
+    private PartialJoinOrder extended(long needed, Consumer<PartialJoinOrder> loop) {
+        var walk = new PartialJoinOrder(this);
+        walk.settle(needed, 0);
+        if (!walk.owed.isEmpty()) {
+            var trial = new PartialJoinOrder(walk);
+            loop.accept(trial);
+            if (!walk.settle(0, trial.frontier.tuples() / walk.frontier.tuples())) {
+                return trial;
+            }
+        }
+        loop.accept(walk);
+        return walk;
+    }
+
+    /** Makes the lookups in the needed atoms and those that pass less than the fraction. Returns whether there were any. */
+    private boolean settle(long needed, double fraction) {
+        int before = owed.size();
+        for (JoinOrder.Narrow narrow : List.copyOf(owed)) {
+            if (JoinQuery.has(needed, narrow.atom())
+                    || frontier.passing(narrow.atom(), narrow.variable()) <= fraction) {
+                owed.remove(narrow);
+                steps.add(narrow);
+                nanos += frontier.tuples()
+                        * (JoinQuery.has(narrowed, narrow.atom()) ? searchNanos(narrow.atom()) : LOOKUP_NANOS);
+                narrow(narrow.atom(), narrow.variable());
+            }
+        }
+        return owed.size() < before;
+    }
+
+    private void scan(int atom, double doubt) {
+        SelectivityEstimator.Confinement confinement = odds.confinement(atom, scanned);
+        List<Integer> binds = unbound(atom);
+        double taken = frontier.tuples() * frontier.matches(atom) * confinement.sought();
+        nanos += doubt * (frontier.tuples() * (confinement.seek() == null ? 0 : searchNanos(atom)) + ROW_NANOS * taken);
+        if (steps.isEmpty()) {
+            nanos -= SPARED_INDEX_NANOS * frontier.rows(atom);
+            lump = odds.lump(atom);
+        }
+        seldomRead |= Math.max(taken, frontier.tuples()) < SELDOM * frontier.rows(atom) ? 1L << atom : 0;
+        intermediates += binds.isEmpty() || steps.isEmpty() ? 0 : frontier.tuples();
+        steps.add(new JoinOrder.Scan(atom, binds, confinement.seek()));
+        frontier.grow(frontier.matches(atom) * confinement.passing());
+        scanned |= 1L << atom;
+        for (JoinQuery.Condition condition : odds.query.conditions()) {
+            if (!condition.late() && JoinQuery.has(condition.atoms(), atom) && (condition.atoms() & ~scanned) == 0) {
+                nanos += CONDITION_NANOS * frontier.tuples();
+                frontier.grow(CONDITION_PASSES);
+            }
+        }
+        binds.forEach(variable -> bind(variable, atom, 1L << atom));
+    }
+
+    private void intersect(int variable, long sides) {
+        int proposer = Long.numberOfTrailingZeros(sides);
+        double all = 0;
+        for (int atom : JoinQuery.members(sides)) {
+            proposer = frontier.matches(atom) < frontier.matches(proposer) ? atom : proposer;
+            all += frontier.matches(atom);
+        }
+        double proposals = frontier.proposals(proposer, variable);
+        double sifting = Math.min(SIFT_NANOS * all, proposals * (ROW_NANOS + SEARCH_STEP_NANOS * Math.log(all)));
+        nanos += frontier.tuples() * (INTERSECTION_NANOS + sifting);
+        intermediates += frontier.tuples();
+        steps.add(new JoinOrder.Intersect(variable, sides));
+        frontier.propose(proposer, variable);
+        bind(variable, proposer, sides);
+        for (int atom : JoinQuery.members(sides & ~(1L << proposer))) {
+            narrow(atom, variable);
+        }
+        nanos += frontier.tuples() * ROW_NANOS;
+    }
+
+    private void bind(int variable, int binder, long done) {
+        bound.set(variable);
+        frontier.bind(variable, binder);
+        for (int atom : JoinQuery.members(odds.holders[variable] & ~done)) {
+            owed.add(new JoinOrder.Narrow(atom, variable));
+        }
+    }
+
+    private void narrow(int atom, int variable) {
+        frontier.narrow(atom, variable);
+        narrowed |= 1L << atom;
+    }
+
+    private double searchNanos(int atom) {
+        return ROW_NANOS + SEARCH_STEP_NANOS * Math.log(1 + frontier.matches(atom)) / Math.log(2);
+    }
+
+    private double indexNanos() {
+        return INDEX_NANOS
+                * IntStream.range(0, odds.query.size())
+                        .mapToDouble(frontier::rows)
+                        .sum();
+    }
+
+    private List<Integer> unbound(int atom) {
+        List<Integer> variables = new ArrayList<>();
+        for (int variable : odds.variables[atom]) {
+            if (!bound.get(variable)) {
+                variables.add(variable);
+            }
+        }
+        return variables;
+    }
+}

@@ -1,6 +1,0 @@
-package hypercube.core.query;
-
-import java.io.Serializable;
-
-/** One column of one atom. */
-public record Field(int atom, int column) implements Serializable {}

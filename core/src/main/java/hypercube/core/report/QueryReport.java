@@ -1,0 +1,39 @@
+package hypercube.core.report;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a query shuffled, beside its estimate.
+ *
+ * @param otherRows rows that Spark moved outside the cube; a broadcast row counts once for each executor
+ * @param borrowedRows those of the blocks' rows that another query shuffled, in a round that served both
+ */
+public record QueryReport(QueryEstimate estimate, List<JoinReport> blocks, long otherRows, long borrowedRows) {
+    public long shuffledRows() {
+        return blocks.stream().mapToLong(JoinReport::rows).sum();
+    }
+
+    /** The estimate's fields and the ledger's, under the names that JSON output gives them. */
+    public Map<String, Object> fields() {
+        var fields = estimate.fields();
+        fields.put("shuffled_rows", shuffledRows());
+        fields.put("physical_rows", shuffledRows() - borrowedRows);
+        fields.put(
+                "shuffled_bytes", blocks.stream().mapToLong(JoinReport::bytes).sum());
+        fields.put(
+                "worker_rows_max",
+                blocks.stream().mapToLong(JoinReport::workerRowsMax).sum());
+        fields.put(
+                "worker_rows_mean",
+                blocks.stream()
+                        .mapToDouble(block -> (double) block.rows() / block.workers())
+                        .sum());
+        fields.put("other_rows", otherRows);
+        fields.put(
+                "shuffle_rounds",
+                blocks.stream().mapToInt(JoinReport::round).max().orElse(0));
+        fields.put("ledgers", blocks.stream().map(JoinReport::fields).toList());
+        return fields;
+    }
+}

@@ -1,0 +1,166 @@
+package hypercube.core.shuffle;
+
+import hypercube.core.join.JoinOrder;
+import hypercube.core.join.LocalJoin;
+import hypercube.core.join.PartRange;
+import hypercube.core.join.SlicePartitioner;
+import hypercube.core.query.Atom;
+import hypercube.core.route.GridRegion;
+import hypercube.core.stats.KeyFilter;
+import hypercube.core.tile.ParallelLoop;
+import hypercube.core.tile.RowGatherer;
+import hypercube.core.tile.TileBlock;
+import hypercube.core.tile.WordHash;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Takes a region that is too large for memory apart into joins that fit.
+ *
+ * <p>The atoms are nested loops over batches of their rows. A batch takes only the rows whose keys the outer batches
+ * have, so a small outer batch makes for small inner ones, and the inner loops seldom need a second turn. The other
+ * rows are only streamed past a filter, which costs a tenth of indexing them.
+ */
+final class OutOfCoreJoin {
+    /** Less is not worth the many turns that smaller batches would take. */
+    private static final long LEAST_BYTES = 4 << 20;
+
+    private static final int MOST_BATCHES_IN_LESS = 32;
+
+    private final LocalJoin join;
+    private final PartRange parts;
+    private final long roomBytes;
+    private final List<BatchLoop> loops = new ArrayList<>();
+    private int depth;
+    private int batches;
+
+    OutOfCoreJoin(TileBuffer holding, GridRegion region, PartRange parts, LocalJoin join, long roomBytes) {
+        this.join = join;
+        this.parts = parts;
+        this.roomBytes = roomBytes;
+        for (int atom : join.order().atoms(join.query())) {
+            loops.add(new BatchLoop(atom, holding.blocks(region, atom), holding.cargo(atom)));
+        }
+    }
+
+    /** The inputs of the next join, by atom; or null. The last ones must be out of use. */
+    List<UnpackedTiles> next() {
+        while (depth >= 0) {
+            if (!loops.get(depth).nextBatch()) {
+                depth--;
+            } else if (depth < loops.size() - 1) {
+                BatchLoop outer = loops.get(depth);
+                loops.get(++depth).open(outer.filtersWithin());
+            } else {
+                var inputs = new UnpackedTiles[loops.size()];
+                loops.forEach(loop -> inputs[loop.atom] = loop.batch);
+                return List.of(inputs);
+            }
+        }
+        return null;
+    }
+
+    private long allowance() {
+        long room = batches < MOST_BATCHES_IN_LESS ? roomBytes : Math.max(roomBytes, LEAST_BYTES);
+        long left = room - loops.stream().mapToLong(loop -> loop.bytes).sum();
+        return (long) (left * Slice.shareOfRoom(loops.size() - depth));
+    }
+
+    private final class BatchLoop {
+        private final int atom;
+        private final List<TileBlock> blocks;
+        private final TileSchema cargo;
+        /** By variable, the keys that the outer batches have. */
+        private Map<Integer, KeyFilter> filters = Map.of();
+
+        private int position;
+        private UnpackedTiles batch;
+        private long bytes;
+
+        BatchLoop(int atom, List<TileBlock> blocks, TileSchema cargo) {
+            this.atom = atom;
+            this.blocks = blocks;
+            this.cargo = cargo;
+        }
+
+        void open(Map<Integer, KeyFilter> outer) {
+            filters = outer;
+            position = 0;
+        }
+
+        boolean nextBatch() {
+            batch = null;
+            bytes = 0;
+            long allowance = allowance();
+            var picker = new RowGatherer(cargo.columns());
+            while (position < blocks.size() && (picker.size() == 0 || bytes < allowance)) {
+                join.pulse();
+                picker.open(blocks.get(position++), atom);
+                sift(picker);
+                picker.take();
+                bytes = cargo.pickedBytes(picker);
+            }
+            if (picker.size() > 0) {
+                batch = new UnpackedTiles(picker.rows(), atom);
+                batches++;
+            }
+            return batch != null;
+        }
+
+        /** A variable's newest filter is the strongest, since its keys have passed the older ones. */
+        Map<Integer, KeyFilter> filtersWithin() {
+            Map<Integer, KeyFilter> within = new HashMap<>(filters);
+            List<BatchLoop> inner = loops.subList(depth, loops.size());
+            for (Atom.Key key : join.query().atom(atom).keys()) {
+                long holders = join.query().holders(key.variable());
+                if (inner.stream().anyMatch(loop -> (holders >>> loop.atom & 1) != 0)) {
+                    within.put(
+                            key.variable(),
+                            KeyFilter.of(batch.rows(ParallelLoop.UNCANCELLABLE).words(key.column())));
+                }
+            }
+            return within;
+        }
+
+        private void sift(RowGatherer picker) {
+            if (depth == 0 && join.order().division().sifted()) {
+                keepParts(picker);
+            }
+            for (Atom.Key key : join.query().atom(atom).keys()) {
+                KeyFilter filter = filters.get(key.variable());
+                if (filter != null) {
+                    long[] keys = picker.words(key.column());
+                    filter.judge(keys, picker.picked());
+                    picker.keepZeros(keys);
+                }
+            }
+        }
+
+        /** Rows go by their first key, so that the next atom is thinned as much; or by all their words. */
+        private void keepParts(RowGatherer picker) {
+            SlicePartitioner division = join.order().division();
+            List<Integer> binds = ((JoinOrder.Scan) join.order().steps().get(0)).binds();
+            boolean keyed = !binds.isEmpty();
+            long[] digests = keyed && division.heavy().isEmpty() ? null : digests(picker);
+            long[] keys = keyed ? picker.words(join.query().atom(atom).column(binds.get(0))) : digests;
+            for (int i = 0; i < picker.picked(); i++) {
+                boolean byKey = digests == null || keyed && !division.isHeavy(keys[i]);
+                keys[i] = parts.excludes(WordHash.index(byKey ? keys[i] : digests[i]));
+            }
+            picker.keepZeros(keys);
+        }
+
+        private long[] digests(RowGatherer picker) {
+            long[] digests = new long[picker.picked()];
+            for (int column : join.query().atom(atom).columns()) {
+                long[] words = picker.words(column);
+                for (int i = 0; i < digests.length; i++) {
+                    digests[i] = WordHash.index(digests[i]) + words[i];
+                }
+            }
+            return digests;
+        }
+    }
+}

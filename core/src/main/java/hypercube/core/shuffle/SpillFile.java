@@ -1,0 +1,80 @@
+package hypercube.core.shuffle;
+
+import hypercube.core.tile.TileBlockHeader;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** A local file for the blocks of a cell that memory cannot hold. It uses no channel, which an interrupt would close. */
+final class SpillFile implements AutoCloseable {
+    private final Path path;
+    private final RandomAccessFile file;
+    /** Each has its own position, so that threads need not take turns. */
+    private final Queue<RandomAccessFile> idleReaders = new ConcurrentLinkedQueue<>();
+
+    private long length;
+
+    SpillFile(Path path) {
+        this.path = path;
+        try {
+            this.file = new RandomAccessFile(path.toFile(), "rw");
+        } catch (IOException failure) {
+            throw failed("create", failure);
+        }
+    }
+
+    /** Returns where the bytes begin. */
+    synchronized long append(byte[] bytes) {
+        try {
+            file.seek(length);
+            file.write(bytes);
+            length += bytes.length;
+            return length - bytes.length;
+        } catch (IOException failure) {
+            throw failed("write", failure);
+        }
+    }
+
+    ByteBuffer readBlock(long position, int blockLength) {
+        byte[] bytes = new byte[blockLength];
+        try {
+            RandomAccessFile reader = idleReaders.poll();
+            reader = reader == null ? new RandomAccessFile(path.toFile(), "r") : reader;
+            try {
+                reader.seek(position);
+                reader.readFully(bytes);
+            } finally {
+                idleReaders.add(reader);
+            }
+        } catch (IOException failure) {
+            throw failed("read", failure);
+        }
+        TileBlockHeader.read(bytes, 0);
+        return ByteBuffer.wrap(bytes);
+    }
+
+    @Override
+    public synchronized void close() {
+        try {
+            file.close();
+            for (RandomAccessFile reader : idleReaders) {
+                reader.close();
+            }
+            Files.deleteIfExists(path);
+        } catch (IOException failure) {
+            throw failed("remove", failure);
+        }
+    }
+
+    private UncheckedIOException failed(String verb, IOException cause) {
+        return new UncheckedIOException(
+                "Cannot %s %s, which holds a cell that is too large for memory: %s"
+                        .formatted(verb, path, cause.getMessage()),
+                cause);
+    }
+}

@@ -1,0 +1,252 @@
+package hypercube.core.shuffle;
+
+import hypercube.core.join.LocalJoin;
+import hypercube.core.route.GridRegion;
+import hypercube.core.tile.CorruptBlockException;
+import hypercube.core.tile.TileBlock;
+import hypercube.core.tile.TileBlockHeader;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** The tiles that an executor has fetched for a cell. Its cores share them, and their indexes if memory allows. */
+public final class TileBuffer implements AutoCloseable {
+    /** Packed blocks stay in memory only if there is also room to unpack them, which matters more. */
+    private static final int UNPACKING_FACTOR = 2;
+
+    /** What it takes to know of a block, wherever its bytes are. */
+    private static final int BLOCK_BYTES = 120;
+
+    private static final int SMALL_BYTES = 16 << 10;
+    private static final int SMALL_ROWS = 1024;
+    private static final int BLOCKS_JOINED = 24;
+
+    private static final long WAIT_MILLIS = 50;
+    private static final int MAX_WAITS = 4000;
+
+    private final FetchManifest manifest;
+    private final List<TileSchema> cargo;
+    private final MemoryBudget memory;
+    private final Supplier<Path> scratchFile;
+    private final Map<Integer, List<TileBlock>> tiles = new HashMap<>();
+    private SpillFile spool;
+    private Map<List<Integer>, UnpackedTiles> shared;
+    private long sharedBytes;
+    private long packedBytes;
+    private int waits;
+
+    public TileBuffer(FetchManifest manifest, List<TileSchema> cargo, MemoryBudget memory, Supplier<Path> scratchFile) {
+        this.manifest = manifest;
+        this.cargo = cargo;
+        this.memory = memory;
+        this.scratchFile = scratchFile;
+        boolean fits = memory.tryReserve(UNPACKING_FACTOR * manifest.bytes());
+        if (fits) {
+            memory.release((UNPACKING_FACTOR - 1) * manifest.bytes());
+            packedBytes = manifest.bytes();
+        }
+        this.spool = fits ? null : new SpillFile(scratchFile.get());
+    }
+
+    public FetchManifest manifest() {
+        return manifest;
+    }
+
+    /** Checks a stretch of a mapper's file and keeps its bytes. Its blocks count only once they are {@link #add}ed. */
+    public List<TileBlock> receive(byte[] bytes) {
+        List<TileBlockHeader> headers = new ArrayList<>();
+        for (int at = 0;
+                at < bytes.length;
+                at += headers.get(headers.size() - 1).length()) {
+            headers.add(TileBlockHeader.read(bytes, at));
+        }
+        long start = spool == null ? 0 : spool.append(bytes);
+        List<TileBlock> blocks = new ArrayList<>();
+        int next = 0;
+        for (TileBlockHeader header : headers) {
+            if (Arrays.binarySearch(manifest.tiles(), header.tile()) < 0) {
+                throw new CorruptBlockException("A block of tile %d came unasked".formatted(header.tile()));
+            }
+            int at = next;
+            blocks.add(
+                    spool == null
+                            ? new TileBlock(header, () -> ByteBuffer.wrap(bytes).position(at))
+                            : spooled(header, start + at));
+            next += header.length();
+        }
+        return blocks;
+    }
+
+    public synchronized void add(List<TileBlock> blocks) {
+        blocks.forEach(block -> tiles.computeIfAbsent(block.header().tile(), tile -> new ArrayList<>())
+                .add(block));
+    }
+
+    /**
+     * Joins the small blocks of each tile on disk, which would take more memory to know of and more time to read than
+     * their rows are worth, and accounts for those that are left. The rows are the same afterwards, even if it fails.
+     */
+    public synchronized void consolidate() {
+        for (int i = 0; spool != null && i < manifest.tiles().length; i++) {
+            List<TileBlock> blocks = tiles.getOrDefault(manifest.tiles()[i], List.of());
+            List<TileBlock> small = blocks.stream().filter(TileBuffer::isSmall).toList();
+            for (int from = 0; from + BLOCKS_JOINED <= small.size(); from += BLOCKS_JOINED) {
+                List<TileBlock> some = small.subList(from, from + BLOCKS_JOINED);
+                TileBlock joined =
+                        receive(cargo(manifest.readers()[i]).repack(some)).get(0);
+                blocks.removeAll(new HashSet<>(some));
+                blocks.add(joined);
+            }
+        }
+        long blockCount = tiles.values().stream().mapToLong(List::size).sum();
+        long more = (spool == null ? manifest.bytes() : 0) + BLOCK_BYTES * blockCount - packedBytes;
+        if (more < 0) {
+            memory.release(-more);
+        }
+        packedBytes += more <= 0 || memory.tryReserve(more) ? more : 0;
+    }
+
+    /** Throws unless every tile has just the rows that the mappers wrote, so that none is missing or doubled. */
+    public synchronized void verify() {
+        for (int i = 0; i < manifest.tiles().length; i++) {
+            long weight = tiles.getOrDefault(manifest.tiles()[i], List.of()).stream()
+                    .mapToLong(block -> block.header().weight())
+                    .sum();
+            if (weight != manifest.weights()[i]) {
+                throw new CorruptBlockException("Tile %d has %,d rows, but its mappers wrote %,d"
+                        .formatted(manifest.tiles()[i], weight, manifest.weights()[i]));
+            }
+        }
+    }
+
+    /** Gives back the memory of the unpacked tiles, and keeps the packed ones. */
+    public synchronized void rest() {
+        memory.release(sharedBytes);
+        sharedBytes = 0;
+        shared = null;
+    }
+
+    /** Gives back all its memory, so that no other cell waits for it. If the disk fails, the packed tiles stay. */
+    public synchronized void shelve() {
+        rest();
+        spill();
+        releasePacked();
+    }
+
+    /** Moves the packed tiles to disk, unless they are there. Returns whether it did. */
+    synchronized boolean spill() {
+        if (spool != null) {
+            return false;
+        }
+        spool = new SpillFile(scratchFile.get());
+        tiles.values().forEach(blocks -> blocks.replaceAll(this::spilled));
+        releasePacked();
+        return true;
+    }
+
+    @Override
+    public synchronized void close() {
+        rest();
+        releasePacked();
+        if (spool != null) {
+            spool.close();
+        }
+    }
+
+    MemoryBudget memory() {
+        return memory;
+    }
+
+    TileSchema cargo(int atom) {
+        return cargo.get(atom);
+    }
+
+    synchronized List<TileBlock> blocks(GridRegion region, int atom) {
+        return region.tiles(atom)
+                .boxed()
+                .flatMap(tile -> tiles.getOrDefault(tile, List.of()).stream())
+                .toList();
+    }
+
+    /** The memory that these regions take unpacked, counting each tile once. */
+    long unpackedBytes(List<GridRegion> regions) {
+        Map<Integer, Long> byTile = new HashMap<>();
+        for (GridRegion region : regions) {
+            for (int atom = 0; atom < cargo.size(); atom++) {
+                int reader = atom;
+                byTile.computeIfAbsent(
+                        region.firstTile()[atom], tile -> cargo(reader).unpackedBytes(blocks(region, reader)));
+            }
+        }
+        return byTile.values().stream().mapToLong(bytes -> bytes).sum();
+    }
+
+    /**
+     * Where all threads keep what they unpack, if there is memory for these regions; otherwise null. It is worth
+     * waiting a while for other cells to finish, since without it every slice unpacks the cell for itself.
+     */
+    Map<List<Integer>, UnpackedTiles> shared(List<GridRegion> regions, LocalJoin join) throws InterruptedException {
+        long bytes = bytesToShare(regions);
+        while (awaitRoomToShare(bytes)) {
+            join.pulse();
+        }
+        synchronized (this) {
+            return shared;
+        }
+    }
+
+    private synchronized long bytesToShare(List<GridRegion> regions) {
+        return shared == null ? unpackedBytes(regions) : sharedBytes;
+    }
+
+    /** Returns whether it has waited, and should be asked again. */
+    private synchronized boolean awaitRoomToShare(long bytes) throws InterruptedException {
+        if (shared == null && memory.tryReserve(bytes)) {
+            sharedBytes = bytes;
+            shared = new HashMap<>();
+        }
+        if (shared != null
+                || bytes + Math.max(packedBytes, manifest.bytes()) > memory.limit()
+                || waits++ >= MAX_WAITS) {
+            return false;
+        }
+        wait(WAIT_MILLIS);
+        return true;
+    }
+
+    /** A region's inputs, taken from {@code unpacked} or added to it. */
+    synchronized List<UnpackedTiles> inputs(GridRegion region, Map<List<Integer>, UnpackedTiles> unpacked) {
+        return IntStream.range(0, cargo.size())
+                .mapToObj(atom -> unpacked.computeIfAbsent(
+                        List.of(region.firstTile()[atom], region.tileCount()[atom]),
+                        missing -> new UnpackedTiles(blocks(region, atom), cargo(atom))))
+                .toList();
+    }
+
+    private void releasePacked() {
+        memory.release(packedBytes);
+        packedBytes = 0;
+    }
+
+    private TileBlock spilled(TileBlock block) {
+        byte[] bytes = new byte[block.header().length()];
+        block.bytes().get().get(bytes);
+        return spooled(block.header(), spool.append(bytes));
+    }
+
+    private static boolean isSmall(TileBlock block) {
+        return block.header().length() < SMALL_BYTES && block.header().rows() < SMALL_ROWS;
+    }
+
+    /** Apart from {@link #receive}, so that the block does not hold on to the bytes that it came in. */
+    private TileBlock spooled(TileBlockHeader header, long position) {
+        return new TileBlock(header, () -> spool.readBlock(position, header.length()));
+    }
+}

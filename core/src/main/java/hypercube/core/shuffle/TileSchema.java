@@ -1,0 +1,60 @@
+package hypercube.core.shuffle;
+
+import hypercube.core.join.TrieIndex;
+import hypercube.core.query.JoinQuery;
+import hypercube.core.route.TileRouting;
+import hypercube.core.tile.ColumnarRows;
+import hypercube.core.tile.RowGatherer;
+import hypercube.core.tile.TileBlock;
+import hypercube.core.tile.TileBlockReader;
+import hypercube.core.tile.TileBlockWriter;
+import java.io.Serializable;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * What the tiles of an atom's lane hold: all that a cell needs to know of the routing.
+ *
+ * @param indexBytes for a row in the indexes of all the lane's atoms
+ * @param ownIndexBytes for a row in this atom's index alone
+ */
+public record TileSchema(long atoms, int[] columns, long indexBytes, long ownIndexBytes) implements Serializable {
+    public static List<TileSchema> byAtom(JoinQuery query, TileRouting routing) {
+        return IntStream.range(0, query.size())
+                .mapToObj(atom -> routing.lanes().stream()
+                        .filter(lane -> JoinQuery.has(lane.atoms(), atom))
+                        .map(lane -> new TileSchema(
+                                lane.atoms(),
+                                lane.columns(),
+                                TrieIndex.rowBytes(query, lane.atoms()),
+                                TrieIndex.rowBytes(query, 1L << atom)))
+                        .findFirst()
+                        .orElseThrow())
+                .toList();
+    }
+
+    /** One block with the rows of several, all of one tile. */
+    byte[] repack(List<TileBlock> blocks) {
+        ColumnarRows rows = TileBlockReader.read(blocks, columns, atoms);
+        long[] masks = rows.masks() != null
+                ? rows.masks()
+                : LongStream.generate(() -> atoms).limit(rows.size()).toArray();
+        int[] all = IntStream.range(0, rows.size()).toArray();
+        return new TileBlockWriter().write(blocks.get(0).header().tile(), rows, columns, all, masks, 0, all.length);
+    }
+
+    /** The memory that rows take once they are picked and indexed for this atom alone. */
+    long pickedBytes(RowGatherer picker) {
+        return picker.size() * (Long.BYTES * columns.length + ownIndexBytes) + 2 * picker.heapBytes();
+    }
+
+    /** The memory that blocks take once they are unpacked and indexed. */
+    long unpackedBytes(List<TileBlock> blocks) {
+        long rowBytes = (long) Long.BYTES * columns.length + indexBytes;
+        return blocks.stream()
+                .mapToLong(block ->
+                        block.header().rows() * rowBytes + block.header().heapBytes())
+                .sum();
+    }
+}

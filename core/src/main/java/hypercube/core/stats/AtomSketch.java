@@ -1,0 +1,191 @@
+package hypercube.core.stats;
+
+import hypercube.core.query.ImpliedBounds;
+import hypercube.core.query.JoinQuery;
+import hypercube.core.query.Measure;
+import hypercube.core.tile.InputChunk;
+import hypercube.core.tile.RowSets;
+import hypercube.core.tile.WordColumn;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The answer to a {@link StatisticsRequest} over some splits. Sketches add up to the same whole in any order. */
+public final class AtomSketch implements Serializable {
+    private static final long serialVersionUID = 1;
+    private static final int SPOTTING_ROWS = 256;
+
+    /** Renders a key for people. */
+    public interface KeyFormatter {
+        String of(InputChunk chunk, int column, int row);
+    }
+
+    private final StatisticsRequest probe;
+    private final Map<Integer, KeyHistogram> tallies = new HashMap<>();
+    private final Map<Integer, List<int[]>> fingerprints = new HashMap<>();
+    private final Map<Integer, RowSample> samples = new TreeMap<>();
+    private final Map<Integer, Long> statedRows = new HashMap<>();
+    private final Map<Integer, Double> heapBytes = new HashMap<>();
+    private final Set<Integer> wildColumns = new HashSet<>();
+    private final List<Integer> sampled;
+
+    public AtomSketch(JoinQuery query, StatisticsRequest probe) {
+        this.probe = probe;
+        probe.keys().forEach(column -> tallies.put(column, new KeyHistogram(probe.slots())));
+        probe.collected().forEach(column -> fingerprints.put(column, new ArrayList<>()));
+        // Every atom of the source is costed from any sample, so it holds the columns of all.
+        long readers = query.readers(query.atom(probe.atom()).source());
+        var keys = Arrays.stream(JoinQuery.members(readers))
+                .boxed()
+                .flatMap(atom -> query.atom(atom).keys().stream().map(key -> key.column()));
+        sampled = Stream.concat(keys, measures(query, readers).map(Measure::column))
+                .distinct()
+                .toList();
+    }
+
+    /** Begins one of the source's {@code splits}; hand its chunks to the result, and then close that. */
+    public SplitSketcher split(JoinQuery query, int split, int splits, KeyFormatter names) {
+        return new SplitSketcher(query, split, Math.max(16, probe.sampleSize() / splits + 1), names);
+    }
+
+    public final class SplitSketcher {
+        private final int split;
+        private final long readers;
+        private final List<Measure> doubtful;
+        private final RowSample.Builder sample;
+        private final KeyFormatter names;
+        private boolean spotted;
+
+        private SplitSketcher(JoinQuery query, int split, int quota, KeyFormatter names) {
+            this.split = split;
+            this.readers = query.readers(query.atom(probe.atom()).source());
+            this.doubtful =
+                    measures(query, probe.twins()).filter(Measure::mayBeWild).toList();
+            this.sample = new RowSample.Builder(sampled, quota, split);
+            this.names = names;
+        }
+
+        public void add(InputChunk chunk) {
+            long[] live = chunk.live(probe.atom());
+            int count = RowSets.count(live);
+            for (int atom : JoinQuery.members(probe.twins())) {
+                statedRows.merge(atom, chunk.statedRows(atom), Long::sum);
+            }
+            if (count == 0) {
+                return;
+            }
+            sample.add(chunk, live, readers);
+            WordColumn[] columns = chunk.rows().columns();
+            tallies.forEach((column, tally) ->
+                    tally(tally, columns[column], live, count == chunk.rows().size()));
+            fingerprints.forEach((column, all) -> all.add(distinctFingerprints(columns[column].words(), live)));
+            for (int column = 0; column < columns.length; column++) {
+                if (columns[column] != null && columns[column].heap() != null) {
+                    double share = (double) count / chunk.rows().size();
+                    heapBytes.merge(column, Math.rint(share * columns[column].heap().length), Double::sum);
+                }
+            }
+            for (Measure measure : doubtful) {
+                long[] words = columns[measure.column()].words();
+                if (RowSets.count(RowSets.keep(live, row -> measure.isWild(words[row]))) > 0) {
+                    wildColumns.add(measure.column());
+                }
+            }
+            if (!spotted) {
+                spotted = true;
+                tallies.forEach((column, tally) -> spot(tally, chunk, column, live));
+            }
+        }
+
+        public void close() {
+            samples.put(split, sample.build());
+        }
+
+        private void tally(KeyHistogram tally, WordColumn column, long[] live, boolean whole) {
+            if (whole && live.length * 4 > probe.slots()) {
+                tally.add(column.remember(
+                        probe.slots(), () -> new KeyHistogram(probe.slots()).add(column.words(), live)));
+            } else {
+                tally.add(column.words(), live);
+            }
+        }
+
+        /** Names the keys that turn up more than once among a few rows. */
+        private void spot(KeyHistogram tally, InputChunk chunk, int column, long[] live) {
+            long[] keys = chunk.rows().words(column);
+            Map<Long, Integer> times = new HashMap<>();
+            int step = Math.max(1, live.length / SPOTTING_ROWS);
+            for (int at = 0; at < live.length; at += step) {
+                long rest = live[at];
+                for (int taken = 0; rest != 0 && taken * live.length < SPOTTING_ROWS; taken++, rest &= rest - 1) {
+                    int row = at * 64 + Long.numberOfTrailingZeros(rest);
+                    if (times.merge(keys[row], 1, Integer::sum) > 1) {
+                        tally.sight(keys[row], names.of(chunk, column, row), 1);
+                    }
+                }
+            }
+        }
+    }
+
+    public AtomSketch add(AtomSketch other) {
+        tallies.forEach((column, tally) -> tally.add(other.tallies.get(column)));
+        fingerprints.forEach((column, all) -> all.addAll(other.fingerprints.get(column)));
+        samples.putAll(other.samples);
+        other.statedRows.forEach((atom, rows) -> statedRows.merge(atom, rows, Long::sum));
+        other.heapBytes.forEach((column, bytes) -> heapBytes.merge(column, bytes, Double::sum));
+        wildColumns.addAll(other.wildColumns);
+        return this;
+    }
+
+    /** What the planner is told about each of the probe's twins. */
+    Map<Integer, AtomStatistics> profiles(JoinQuery query) {
+        RowSample sample = RowSample.pool(sampled, samples.values(), probe.sampleSize());
+        Map<Integer, AtomStatistics> profiles = new HashMap<>();
+        for (int atom : JoinQuery.members(probe.twins())) {
+            var keys = query.atom(atom).keys().stream()
+                    .map(key -> tallies.get(key.column()))
+                    .toList();
+            double heap = query.atom(atom).columns().stream()
+                    .mapToDouble(column -> heapBytes.getOrDefault(column, 0.0))
+                    .sum();
+            double width = Long.BYTES * query.atom(atom).columns().size() + heap / Math.max(1, sample.rows());
+            profiles.put(
+                    atom, new AtomStatistics(sample.rows(), statedRows.getOrDefault(atom, 0L), width, keys, sample));
+        }
+        return profiles;
+    }
+
+    boolean isWild(Measure measure) {
+        return JoinQuery.has(probe.twins(), measure.atom()) && wildColumns.contains(measure.column());
+    }
+
+    List<int[]> fingerprints(int column) {
+        return fingerprints.get(column);
+    }
+
+    private static Stream<Measure> measures(JoinQuery query, long atoms) {
+        return ImpliedBounds.measures(query.bounds()).stream().filter(measure -> JoinQuery.has(atoms, measure.atom()));
+    }
+
+    private static int[] distinctFingerprints(long[] keys, long[] live) {
+        int[] all = RowSets.rows(live);
+        Arrays.setAll(all, i -> KeyFilter.fingerprint(keys[all[i]]));
+        // A repeat is only wasted bytes, so forgetting a key on a collision is harmless.
+        int[] recent = new int[Integer.highestOneBit(all.length)];
+        int count = 0;
+        for (int fingerprint : all) {
+            int at = fingerprint & recent.length - 1;
+            if (recent[at] != fingerprint || fingerprint == 0) {
+                recent[at] = all[count++] = fingerprint;
+            }
+        }
+        return Arrays.copyOf(all, count);
+    }
+}

@@ -1,0 +1,70 @@
+package hypercube.core.tile;
+
+import java.util.Arrays;
+
+/** Collects the values of one column. */
+public final class WordColumnBuilder {
+    private long[] words;
+    private boolean[] nulls;
+    private byte[] heap;
+    private int size;
+    private int heapBytes;
+
+    public WordColumnBuilder(int capacity) {
+        words = new long[capacity];
+    }
+
+    public void add(long word) {
+        if (size == words.length) {
+            reserve(Math.max(16, 2 * size));
+        }
+        words[size++] = word;
+    }
+
+    void addAll(long[] more, int count) {
+        if (size + count > words.length) {
+            reserve(Math.max(size + count, 2 * size));
+        }
+        System.arraycopy(more, 0, words, size, count);
+        size += count;
+    }
+
+    public void addNull() {
+        add(0);
+        if (nulls == null) {
+            nulls = new boolean[words.length];
+        }
+        nulls[size - 1] = true;
+    }
+
+    public void add(byte[] bytes, int offset, int length) {
+        int needed = Math.addExact(heapBytes, length);
+        if (heap == null) {
+            heap = new byte[Math.max(needed, 64)];
+        } else if (needed > heap.length) {
+            heap = Arrays.copyOf(heap, Math.max(needed, 2 * heap.length));
+        }
+        System.arraycopy(bytes, offset, heap, heapBytes, length);
+        add(WordColumn.locate(heapBytes, length));
+        heapBytes = needed;
+    }
+
+    /** Makes room for this many rows in all. */
+    public void reserve(int capacity) {
+        if (capacity > words.length) {
+            words = Arrays.copyOf(words, capacity);
+            nulls = nulls == null ? null : Arrays.copyOf(nulls, capacity);
+        }
+    }
+
+    public int heapBytes() {
+        return heapBytes;
+    }
+
+    public WordColumn build() {
+        return new WordColumn(
+                size == words.length ? words : Arrays.copyOf(words, size),
+                nulls == null ? null : Arrays.copyOf(nulls, size),
+                heap == null ? null : Arrays.copyOf(heap, heapBytes));
+    }
+}

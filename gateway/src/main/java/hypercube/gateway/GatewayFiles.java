@@ -1,0 +1,99 @@
+package hypercube.gateway;
+
+import hypercube.gateway.internals.SparkInternals;
+import hypercube.store.disk.LocationParser;
+import hypercube.store.disk.VerifiedOutput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
+import org.apache.hadoop.fs.Options.Rename;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.fs.permission.FsPermission;
+
+/** The files that a gateway keeps beside the store's, on HDFS or a local disk. Works on executors too. */
+public final class GatewayFiles {
+    private static final int MAX_NAME_BYTES = 240;
+    private static final Configuration HADOOP = SparkInternals.hadoopSettings();
+    private static final FileSystem LOCAL = new PlainLocalFileSystem();
+
+    private GatewayFiles() {}
+
+    public static FileSystem of(Path path) throws IOException {
+        String scheme = path.toUri().getScheme();
+        return scheme == null || scheme.equals("file") ? LOCAL : LocationParser.fileSystemOf(path, HADOOP);
+    }
+
+    /** Whether file systems take each of the path's names, with room for what our drafts add to one. */
+    public static boolean canName(String path) {
+        return path.chars().noneMatch(Character::isISOControl)
+                && Stream.of(path.split("/"))
+                        .allMatch(name -> name.getBytes(StandardCharsets.UTF_8).length <= MAX_NAME_BYTES);
+    }
+
+    /** Atomic, and fails if the target exists. Hadoop's plain rename would move the source into it instead. */
+    public static void rename(Path source, Path target) throws IOException {
+        FileUtil.rename(of(target), source, target, Rename.NONE);
+    }
+
+    public static VerifiedOutput create(Path file) throws IOException {
+        return VerifiedOutput.of(of(file), file, of(file).create(file));
+    }
+
+    public static VerifiedOutput append(Path file) throws IOException {
+        return VerifiedOutput.of(of(file), file, of(file).append(file));
+    }
+
+    public static void write(Path file, byte[] bytes) throws IOException {
+        try (var out = create(file)) {
+            out.write(bytes);
+            out.hsync();
+        }
+    }
+
+    /** Readers see the old text or the new one, whole. */
+    public static void replace(Path file, String text) throws IOException {
+        var draft = new Path(file.getParent(), "." + UUID.randomUUID());
+        write(draft, text.getBytes(StandardCharsets.UTF_8));
+        FileUtil.rename(of(file), draft, file, Rename.OVERWRITE);
+    }
+
+    public static byte[] read(Path file, long offset, int maxBytes) throws IOException {
+        try (var in = of(file).open(file)) {
+            in.seek(offset);
+            return in.readNBytes(maxBytes);
+        }
+    }
+
+    /** Hadoop's own writes checksum files, forks {@code chmod} for each file, and copies where a rename fails. */
+    private static final class PlainLocalFileSystem extends RawLocalFileSystem {
+        PlainLocalFileSystem() {
+            try {
+                initialize(URI.create("file:///"), HADOOP);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        @Override
+        public void setPermission(Path path, FsPermission permission) {}
+
+        @Override
+        @SuppressWarnings("deprecation")
+        protected void rename(Path source, Path target, Rename... options) throws IOException {
+            if (options[0] == Rename.NONE && exists(target)) {
+                throw new FileAlreadyExistsException(target.toString());
+            }
+            Files.move(pathToFile(source).toPath(), pathToFile(target).toPath(), StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package hypercube.gateway;
+
+import java.time.Duration;
+import java.util.Optional;
+import org.apache.spark.SparkConf;
+
+/** What an operator can set on a gateway. docs/settings.md is generated from this list. */
+public enum GatewaySetting {
+    STORE("store", "", "The folder or URL that holds the load versions, the users, and the analysts' results."),
+    NAME("gateway.name", "embedded", "The gateway's name in metrics and in the audit log. No two may share one."),
+    HOST("gateway.host", "127.0.0.1", "The address that the gateway listens on."),
+    PORT("gateway.port", "15002", "The port for Spark Connect clients."),
+    HTTP_PORT("gateway.httpPort", "15003", "The port for `/ready`, `/metrics` and the other gateways."),
+    PEERS("gateway.peers", "", "The `host:httpPort` of every gateway, with commas between."),
+    MACHINES("gateway.machines", "1", "How many machines of the cluster run a worker."),
+    PATIENCE(
+            "gateway.patience",
+            "12s",
+            "How long an executor may be silent. A full collection on one busy core must stay within it."),
+    WITNESS_PORT(
+            "gateway.witnessPort",
+            "",
+            "A web server's port on every machine. If that is silent too, an executor is given up in a third of the time."),
+    SECURE("gateway.secure", "", "Whether clients need TLS and a token. Unless set, true on any address but loopback."),
+    TLS_CERTIFICATE("gateway.tls.certificate", "", "A PEM file with the gateway's certificate chain."),
+    TLS_KEY("gateway.tls.key", "", "A PEM file with the certificate's key, in PKCS #8."),
+    ADMIN_TOKEN_FILE("gateway.adminTokenFile", "", "A file with the token of `admin`, the first operator."),
+    AUDIT_FILE("gateway.auditFile", "", "Where the audit log is appended. Unless set, none is kept."),
+    CALLERS_FOLDER(
+            "gateway.callersFolder",
+            "",
+            "A local folder for the clients' addresses, so that they can be told after a power loss. Unless set, none is."),
+    STALL_TIMEOUT(
+            "gateway.stallTimeout",
+            "2m",
+            "How long scheduling may stand still before the gateway dumps its state and exits. It is unready after half of that."),
+    DUMP_FOLDER(
+            "gateway.dumpFolder",
+            "",
+            "Where a stalled gateway writes its state. Unless set, in the JVM's temporary folder."),
+    QUARANTINE(
+            "gateway.quarantine",
+            "1h",
+            "How long a query stays suspected of a gateway's crash, or refused for having caused one."),
+    QUARANTINE_FOLDER(
+            "gateway.quarantineFolder",
+            "",
+            "A local folder for what is running and what is quarantined, shared with the supervisor. Unless set, nothing is quarantined."),
+    SUPERVISORS(
+            "gateway.supervisors",
+            "",
+            "The `host:port` of the other gateways' supervisors, which know of their crashes, with commas between."),
+    SUPERVISOR_PASSWORD("gateway.supervisorPassword", "", "What those supervisors must be shown."),
+    QUERIES("gateway.queries", "64", "How many queries a gateway runs at once. Others wait their turn."),
+    ANALYST_QUERIES(
+            "gateway.analyst.queries",
+            "4",
+            "How many queries an analyst runs at once on a gateway, unless given a limit of their own."),
+    ANALYST_WAITING(
+            "gateway.analyst.waiting", "32", "How many more of an analyst's queries may wait. Others are refused."),
+    ANALYST_SESSIONS("gateway.analyst.sessions", "64", "How many sessions an analyst may have open on a gateway."),
+    ANALYST_ROWS(
+            "gateway.analyst.estimatedRows",
+            "100000000000",
+            "The largest estimate at which an analyst's query still runs, unless given a limit of their own."),
+    MIN_WORKERS("gateway.minWorkers", "1", "With fewer machines than this, queries and loads wait."),
+    WORKER_WAIT("gateway.workerWait", "60s", "How long a query or a load waits for workers before it is refused."),
+    QUEUE_WAIT("gateway.queueWait", "5m", "How long a query waits for its turn before it is refused."),
+    QUERY_TIMEOUT("gateway.queryTimeout", "12h", "How long a query or a load may run."),
+    LINGER(
+            "gateway.linger",
+            "24h",
+            "How long an idle gateway keeps its warm executors while no other gateway wants them.");
+
+    private final String key;
+    private final String fallback;
+    private final String doc;
+
+    GatewaySetting(String suffix, String fallback, String doc) {
+        this.key = "spark.hypercube." + suffix;
+        this.fallback = fallback;
+        this.doc = doc;
+    }
+
+    public String key() {
+        return key;
+    }
+
+    /** The default, or the empty text if there is none. */
+    public String fallback() {
+        return fallback;
+    }
+
+    public String doc() {
+        return doc;
+    }
+
+    public Optional<String> find(SparkConf conf) {
+        return Optional.of(conf.get(key, fallback).trim()).filter(value -> !value.isEmpty());
+    }
+
+    public String text(SparkConf conf) {
+        return find(conf).orElseThrow(() -> new IllegalArgumentException(key + " must be set. " + doc));
+    }
+
+    public int count(SparkConf conf) {
+        return Integer.parseInt(text(conf));
+    }
+
+    public Duration duration(SparkConf conf) {
+        return Duration.ofMillis(conf.getTimeAsMs(key, fallback));
+    }
+}

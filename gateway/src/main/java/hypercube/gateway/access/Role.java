@@ -1,8 +1,0 @@
-package hypercube.gateway.access;
-
-public enum Role {
-    /** Queries the tables, and writes and reads results in a folder of their own. */
-    ANALYST,
-    /** Does anything that the gateway's own process could. */
-    OPERATOR
-}

@@ -1,2 +1,0 @@
-/** Tells clients that their connection is gone, where the gateway could not close it. */
-package hypercube.gateway.callers;

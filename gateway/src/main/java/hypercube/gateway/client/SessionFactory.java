@@ -1,0 +1,78 @@
+package hypercube.gateway.client;
+
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.internals.RemoteConnectClient;
+import hypercube.gateway.query.AvailableExecutors;
+import hypercube.gateway.query.ServerContext;
+import hypercube.gateway.sql.DriverSettings;
+import hypercube.store.catalog.VersionScope;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.spark.SparkConf;
+import org.apache.spark.SparkContext;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+
+/** Two ways to a session that speaks the SQL of docs/sql.md: in this process, or at a gateway. */
+public final class SessionFactory {
+    private SessionFactory() {}
+
+    /** Spark's local mode over {@code home/store}. System properties that begin with "spark." apply. */
+    public static SparkSession embedded(Path home) {
+        SparkConf conf = new SparkConf()
+                .setAppName("hypercube")
+                .set(
+                        GatewaySetting.STORE.key(),
+                        home.toAbsolutePath().resolve("store").toString())
+                .setIfMissing("spark.master", "local[*]")
+                .setIfMissing("spark.driver.host", "127.0.0.1")
+                .setIfMissing("spark.driver.bindAddress", "127.0.0.1")
+                .setIfMissing("spark.ui.enabled", "false");
+        var session = org.apache.spark.sql.classic.SparkSession.builder()
+                .config(DriverSettings.addTo(conf))
+                .create();
+        SparkContext spark = session.sparkContext();
+        ServerContext.open(spark, new AvailableExecutors.Local(spark.defaultParallelism()), Optional.empty());
+        return session;
+    }
+
+    /**
+     * One gateway. Requests fail rather than retry when it is gone, so that the caller can turn to another.
+     *
+     * @param url {@code sc://host:port}, and for a secure gateway {@code /;token=TOKEN}, with {@code ;ca=FILE} if the
+     *     JVM does not already trust its certificate
+     */
+    public static SparkSession remote(String url) {
+        return RemoteConnectClient.connect(url);
+    }
+
+    /** Runs a statement with named arguments, in one round trip. */
+    public static List<Row> call(SparkSession session, String sql, Map<String, ?> arguments) {
+        return session instanceof org.apache.spark.sql.classic.SparkSession
+                ? asOneRequest(
+                        session,
+                        () -> session.sql(sql, Map.<String, Object>copyOf(arguments))
+                                .collectAsList())
+                : RemoteConnectClient.call(session, sql, arguments);
+    }
+
+    /** Runs any statement, and hands over its result with the schema. */
+    public static <T> T read(SparkSession session, String sql, Function<Dataset<Row>, T> reader) {
+        return asOneRequest(session, () -> reader.apply(session.sql(sql)));
+    }
+
+    /** Does for an embedded session what a gateway does for each of its requests. */
+    private static <T> T asOneRequest(SparkSession session, Supplier<T> statement) {
+        if (session instanceof org.apache.spark.sql.classic.SparkSession) {
+            try (var scope = VersionScope.open(session.sparkContext())) {
+                return statement.get();
+            }
+        }
+        return statement.get();
+    }
+}

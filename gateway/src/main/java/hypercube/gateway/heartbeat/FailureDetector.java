@@ -1,0 +1,83 @@
+package hypercube.gateway.heartbeat;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.heartbeat.HeartbeatMessage.Address;
+import hypercube.gateway.heartbeat.HeartbeatMessage.Beat;
+import hypercube.gateway.heartbeat.HeartbeatMessage.MayLeave;
+import hypercube.gateway.internals.SparkMasterClient;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import org.apache.spark.SparkContext;
+import org.apache.spark.api.plugin.DriverPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Dismisses an executor that has been silent for the gateway's whole patience, or for a third of it if its machine's
+ * {@link HostProbe} is silent too. It needs no master for that, which may have been on the same machine.
+ */
+final class FailureDetector implements DriverPlugin {
+    static final ThreadFactory THREADS =
+            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pulse-%d").build();
+
+    private final HeartbeatTracker roll = new HeartbeatTracker();
+    private final ExecutorService askers = Executors.newCachedThreadPool(THREADS);
+    private SparkMasterClient master;
+    private Optional<HostProbe> witness;
+
+    @Override
+    public Map<String, String> init(SparkContext spark, PluginContext context) {
+        NativeCodecs.load();
+        master = new SparkMasterClient(spark);
+        Duration patience = GatewaySetting.PATIENCE.duration(context.conf());
+        witness = GatewaySetting.WITNESS_PORT
+                .find(context.conf())
+                .map(port -> new HostProbe(Integer.parseInt(port), patience.dividedBy(5)));
+        Executors.newSingleThreadScheduledExecutor(THREADS)
+                .scheduleWithFixedDelay(
+                        this::look, 0, patience.toMillis() / HeartbeatTracker.LOOKS, TimeUnit.MILLISECONDS);
+        return Map.of();
+    }
+
+    @Override
+    public Object receive(Object message) {
+        return message instanceof MayLeave full
+                ? roll.othersHaveRoom(full.executor(), full.heldBytes())
+                : roll.hear((Beat) message);
+    }
+
+    private void look() {
+        if (master.isThere()) {
+            var look = roll.look(Set.copyOf(master.executors()));
+            look.overdue().forEach(executor -> dismiss(executor, "it has long been silent"));
+            if (witness.isPresent()) {
+                look.suspects().stream()
+                        .filter(suspect -> roll.standsOut(suspect.executor()))
+                        .forEach(suspect -> askers.execute(() -> askAbout(suspect)));
+            }
+        }
+    }
+
+    private void askAbout(Address suspect) {
+        boolean silent = witness.orElseThrow().isSilent(suspect.host());
+        boolean gone = silent || witness.orElseThrow().refuses(suspect.host(), suspect.port());
+        if (gone && roll.standsOut(suspect.executor())) {
+            dismiss(suspect.executor(), silent ? "its whole machine is silent" : "it no longer listens on its machine");
+        }
+    }
+
+    private void dismiss(String executor, String why) {
+        LoggerFactory.getLogger(FailureDetector.class).warn("Executor {} is given up: {}", executor, why);
+        master.giveUp(executor, why);
+        roll.dismiss(executor).forEach(Address::hangUp);
+        // One that hangs cannot stop itself, and its machine is to get another.
+        master.kill(executor);
+    }
+}

@@ -1,0 +1,82 @@
+package hypercube.gateway.heartbeat;
+
+import hypercube.gateway.heartbeat.HeartbeatMessage.Address;
+import hypercube.gateway.heartbeat.HeartbeatMessage.Beat;
+import hypercube.gateway.heartbeat.HeartbeatMessage.Dismissals;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Who has been heard, and what follows from that. Silence is counted in looks and not by a clock, so that a gateway
+ * which was frozen, or whose clock has jumped, blames no executor.
+ */
+final class HeartbeatTracker {
+    /** The gateway's patience, in looks. */
+    static final int LOOKS = 48;
+    /** An executor beats once in this many looks. */
+    static final int BEAT = 2;
+
+    private static final int SUSPECT = 2 * BEAT;
+    private static final long SPARE_BYTES = 64 << 20;
+
+    /** @param suspects those whose machines are worth asking about now */
+    record Findings(List<Address> suspects, List<String> overdue) {}
+
+    private final Map<String, Integer> silentLooks = new HashMap<>();
+    private final Map<String, Beat> latest = new HashMap<>();
+    private final List<Address> dismissed = new ArrayList<>();
+
+    synchronized Dismissals hear(Beat beat) {
+        latest.put(beat.from().executor(), beat);
+        silentLooks.put(beat.from().executor(), 0);
+        int total = dismissed.size();
+        return new Dismissals(List.copyOf(dismissed.subList(beat.heard() < 0 ? total : beat.heard(), total)), total);
+    }
+
+    synchronized Findings look(Set<String> executors) {
+        silentLooks.keySet().retainAll(executors);
+        latest.keySet().retainAll(executors);
+        var look = new Findings(new ArrayList<>(), new ArrayList<>());
+        for (var executor : executors) {
+            int looks = silentLooks.merge(executor, 1, Integer::sum);
+            if (looks > (latest.containsKey(executor) ? LOOKS : 3 * LOOKS)) {
+                look.overdue().add(executor);
+            } else if (looks % SUSPECT == 0 && latest.containsKey(executor)) {
+                look.suspects().add(latest.get(executor).from());
+            }
+        }
+        return look;
+    }
+
+    /** Whether it is still silent, and nearly all others are not. If many are, the trouble may be here, or may pass. */
+    synchronized boolean standsOut(String executor) {
+        long silent =
+                silentLooks.values().stream().filter(looks -> looks >= SUSPECT).count();
+        return silentLooks.getOrDefault(executor, 0) >= SUSPECT
+                && silent < silentLooks.size()
+                && silent <= Math.max(1, silentLooks.size() / 4);
+    }
+
+    /** Returns where it was, unless it had never been heard. */
+    synchronized List<Address> dismiss(String executor) {
+        silentLooks.remove(executor);
+        Beat last = latest.remove(executor);
+        List<Address> where = last == null ? List.of() : List.of(last.from());
+        dismissed.addAll(where);
+        return where;
+    }
+
+    /** If most disks are nearly as full, the query is too large for them all, and sending executors away cannot help. */
+    synchronized boolean othersHaveRoom(String executor, long bytes) {
+        var others = latest.values().stream()
+                .filter(beat -> !beat.from().executor().equals(executor))
+                .toList();
+        long roomy = others.stream()
+                .filter(beat -> beat.freeBytes() > bytes + SPARE_BYTES)
+                .count();
+        return 2 * roomy >= others.size();
+    }
+}

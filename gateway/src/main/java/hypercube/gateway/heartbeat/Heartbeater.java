@@ -1,0 +1,85 @@
+package hypercube.gateway.heartbeat;
+
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.heartbeat.HeartbeatMessage.Address;
+import hypercube.gateway.heartbeat.HeartbeatMessage.Beat;
+import hypercube.gateway.heartbeat.HeartbeatMessage.Dismissals;
+import hypercube.gateway.heartbeat.HeartbeatMessage.MayLeave;
+import hypercube.gateway.internals.BlockServer;
+import java.io.File;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.io.FileUtils;
+import org.apache.spark.ExceptionFailure;
+import org.apache.spark.TaskFailedReason;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An executor's side of the {@link FailureDetector}: it shows that it lives, hears who does not, and leaves if it cannot write. */
+final class Heartbeater implements ExecutorPlugin {
+    private static final Logger LOG = LoggerFactory.getLogger(Heartbeater.class);
+
+    private PluginContext gateway;
+    private Address here;
+    private List<File> folders;
+    private int heard = -1;
+
+    @Override
+    public void init(PluginContext context, Map<String, String> extra) {
+        loadCodecsOrLeave();
+        var blocks = BlockServer.here();
+        gateway = context;
+        here = new Address(context.executorID(), blocks.host(), blocks.port());
+        folders = BlockServer.foldersHere();
+        long beatMillis = GatewaySetting.PATIENCE.duration(context.conf()).toMillis()
+                / HeartbeatTracker.LOOKS
+                * HeartbeatTracker.BEAT;
+        Executors.newSingleThreadScheduledExecutor(FailureDetector.THREADS)
+                .scheduleWithFixedDelay(this::beat, 0, beatMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /**
+     * Spark would give the task back to the same full disk until it had failed too often. An executor that leaves is
+     * only a lost worker, which every query survives; and its exit code tells the master to let the machine rest.
+     */
+    @Override
+    public synchronized void onTaskFailed(TaskFailedReason reason) {
+        if (reason instanceof ExceptionFailure && reason.toErrorString().contains("No space left on device")) {
+            try {
+                long held = folders.stream().mapToLong(FileUtils::sizeOf).sum();
+                if (gateway.ask(new MayLeave(here.executor(), held)).equals(true)) {
+                    folders.forEach(FileUtils::deleteQuietly);
+                    Runtime.getRuntime().halt(BlockServer.NO_ROOM);
+                }
+            } catch (Exception e) {
+                LOG.warn("The disk is full, and it is not known whether others have room: {}", e.toString());
+            }
+        }
+    }
+
+    private static void loadCodecsOrLeave() {
+        try {
+            NativeCodecs.load();
+        } catch (Error unloadable) {
+            if (FileUtils.getTempDirectory().getUsableSpace() < NativeCodecs.ROOM_BYTES) {
+                Runtime.getRuntime().halt(BlockServer.NO_ROOM);
+            }
+            throw unloadable;
+        }
+    }
+
+    private void beat() {
+        try {
+            long free = folders.stream().mapToLong(File::getUsableSpace).min().orElseThrow();
+            var news = (Dismissals) gateway.ask(new Beat(here, free, heard));
+            heard = news.total();
+            news.dismissed().forEach(Address::hangUp);
+        } catch (Exception e) {
+            LOG.warn("The gateway does not answer: {}", e.toString());
+        }
+    }
+}

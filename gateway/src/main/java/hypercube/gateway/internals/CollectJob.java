@@ -1,0 +1,58 @@
+package hypercube.gateway.internals;
+
+import java.io.IOException;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.execution.SQLExecution;
+import scala.Option;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.reflect.ClassTag$;
+import scala.runtime.AbstractFunction2;
+
+/** Runs a query as one SQL execution, and gathers one reply from each of its last stage's tasks. */
+public final class CollectJob {
+    public interface Task<T> extends Serializable {
+        T run(Iterator<InternalRow> rows, int tasks) throws IOException;
+    }
+
+    private CollectJob() {}
+
+    /** The replies are in the result's order, and come from exactly one attempt of each task. */
+    @SuppressWarnings("unchecked")
+    public static <T> List<T> run(Dataset<?> query, Task<T> task) {
+        var execution = query.queryExecution();
+        return SQLExecution.withNewExecutionId(execution, Option.apply("hypercube"), () -> {
+            RDD<InternalRow> rows = execution.toRdd();
+            Object[] replies = (Object[]) rows.context().runJob(rows, new Closure(task), ClassTag$.MODULE$.Object());
+            return (List<T>) List.of(replies);
+        });
+    }
+
+    /** A class, since for each lambda Spark reads and searches the bytecode around it, at a tenth of a small query's cost. */
+    private static final class Closure
+            extends AbstractFunction2<TaskContext, scala.collection.Iterator<InternalRow>, Object>
+            implements Serializable {
+        private static final long serialVersionUID = 1;
+
+        private final Task<?> task;
+
+        Closure(Task<?> task) {
+            this.task = task;
+        }
+
+        @Override
+        public Object apply(TaskContext context, scala.collection.Iterator<InternalRow> rows) {
+            try {
+                return task.run(CollectionConverters.asJava(rows), context.numPartitions());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package hypercube.gateway.internals;
+
+import java.util.List;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.deploy.SparkHadoopUtil;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.analysis.FunctionRegistry;
+import org.apache.spark.sql.catalyst.analysis.FunctionRegistry$;
+import org.apache.spark.sql.catalyst.catalog.TempVariableManager;
+import org.apache.spark.sql.catalyst.catalog.VariableDefinition;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.classic.Dataset;
+import org.apache.spark.sql.classic.SparkSession;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** What the Spark in this process knows or does, and offers no public way to ask for. */
+public final class SparkInternals {
+    private SparkInternals() {}
+
+    /** Works on executors too. */
+    public static Configuration hadoopSettings() {
+        return SparkHadoopUtil.get().newConfiguration(SparkEnv.get().conf());
+    }
+
+    /** The functions that only DataFrames can call. */
+    public static FunctionRegistry internalFunctions() {
+        return FunctionRegistry$.MODULE$.internal();
+    }
+
+    /** The session's SQL variables, which Spark can look up but not list. */
+    @SuppressWarnings("unchecked")
+    public static List<VariableDefinition> variables(SparkSession session) {
+        TempVariableManager manager = session.sessionState().catalogManager().tempVariableManager();
+        synchronized (manager) {
+            try {
+                var variables = (scala.collection.Map<String, VariableDefinition>)
+                        FieldUtils.readField(manager, "variables", true);
+                return List.copyOf(CollectionConverters.asJava(variables).values());
+            } catch (IllegalAccessException forbidden) {
+                throw new IllegalStateException(forbidden);
+            }
+        }
+    }
+
+    /** A command would also be run. */
+    public static Dataset<Row> analyse(SparkSession session, LogicalPlan parsed) {
+        return Dataset.ofRows(session, parsed);
+    }
+}

@@ -1,0 +1,65 @@
+package hypercube.gateway.internals;
+
+import java.util.List;
+import org.apache.spark.ExecutorAllocationClient;
+import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.ExecutorProcessLost;
+import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.RemoveExecutor;
+import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
+import scala.Option;
+import scala.collection.immutable.Map$;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** This driver's dealings with its executors, and with Spark's standalone master, which starts and stops them. */
+public record SparkMasterClient(SparkContext spark) {
+    /** Not while the driver is starting. */
+    public boolean isThere() {
+        return spark.schedulerBackend() instanceof CoarseGrainedSchedulerBackend;
+    }
+
+    public List<String> executors() {
+        return CollectionConverters.asJava(backend().getExecutorIds());
+    }
+
+    /** A line for each, as Spark's listeners last heard of it. That needs none of the scheduler's locks. */
+    public List<String> describeExecutors() {
+        return CollectionConverters.asJava(spark.statusStore().executorList(true)).stream()
+                .map(executor -> "%s at %s: %d tasks running on %d cores"
+                        .formatted(executor.id(), executor.hostPort(), executor.activeTasks(), executor.totalCores()))
+                .toList();
+    }
+
+    public boolean hasJobs() {
+        return spark.dagScheduler().activeJobs().nonEmpty();
+    }
+
+    public int cores() {
+        return backend().totalCoreCount().get();
+    }
+
+    /** Stops no executor, but starts no more than this many. Returns whether the master has heard. */
+    public boolean limit(int executors) {
+        return spark.requestTotalExecutors(executors, 0, Map$.MODULE$.empty());
+    }
+
+    public void release(List<String> executors) {
+        ExecutorAllocationClient client = backend();
+        client.killExecutors(CollectionConverters.asScala(executors).toList(), false, false, true);
+    }
+
+    /** This driver counts it as lost at once, whether or not the master can be reached. */
+    public void giveUp(String executor, String why) {
+        backend()
+                .driverEndpoint()
+                .send(new RemoveExecutor(executor, new ExecutorProcessLost(why, Option.empty(), false)));
+    }
+
+    public void kill(String executor) {
+        backend()
+                .doKillExecutors(CollectionConverters.asScala(List.of(executor)).toList());
+    }
+
+    private CoarseGrainedSchedulerBackend backend() {
+        return (CoarseGrainedSchedulerBackend) spark.schedulerBackend();
+    }
+}

@@ -1,0 +1,192 @@
+package hypercube.gateway.query;
+
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.access.SessionSettingsGuard;
+import hypercube.spark.Hypercube;
+import hypercube.spark.QueryStats;
+import hypercube.spark.scope.ScopeHandle;
+import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import hypercube.store.version.VersionPin;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.commons.lang3.math.NumberUtils;
+import org.apache.spark.SparkContext;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.classic.SparkSession;
+
+/** A query's way through the gateway: it arrives, waits for workers and for its turn, runs, and ends. */
+public final class QueryLifecycle {
+    private static final String JOB_GROUP = "hypercube-";
+    private static final String POOL = "spark.scheduler.pool";
+    private static final long POLL_MILLIS = 20;
+
+    /** The local properties that make a thread's jobs a query's. */
+    private static final List<String> JOB_PROPERTIES = List.of(
+            "spark.jobGroup.id", "spark.job.description", "spark.job.interruptOnCancel", POOL, ServerContext.CALLER);
+
+    private final ServerContext desk;
+    private final TrackedQuery query;
+    private final SparkSession session;
+    private final SparkContext spark;
+    private final String jobGroup = JOB_GROUP + UUID.randomUUID();
+    /** A script is a query that may call others, and goes on as itself after each. */
+    private final Map<String, String> outerProperties = new HashMap<>();
+
+    private Admission.Ticket ticket;
+    private QueryStats watch;
+    private ScopeHandle scope;
+    private Optional<VersionPin> hold = Optional.empty();
+
+    public QueryLifecycle(ServerContext desk, SparkSession session, QuerySubmission request) {
+        this.desk = desk;
+        this.query = new TrackedQuery(request, session.sessionUUID(), deadlineOf(session));
+        this.session = session;
+        this.spark = session.sparkContext();
+        desk.queries().add(query);
+    }
+
+    /** Whether this thread works for a query that has been admitted, or needs no admission. */
+    public static boolean admitted(SparkContext spark) {
+        return String.valueOf(spark.getLocalProperty("spark.jobGroup.id")).startsWith(JOB_GROUP);
+    }
+
+    /** Lets this thread optimise a plan that it will not run, which would otherwise count as a query. */
+    public static void onlyPlanning(SparkContext spark, Runnable planning) {
+        spark.setJobGroup(JOB_GROUP + "planning", "", false);
+        try {
+            planning.run();
+        } finally {
+            spark.clearJobGroup();
+        }
+    }
+
+    public TrackedQuery query() {
+        return query;
+    }
+
+    /** Settles the request's version, if that is still to be done, and keeps it from expiry until the query ends. */
+    public void holdVersion() {
+        hold = VersionCatalog.of(session).hold(session);
+        hold.ifPresent(held -> query.note("version", held.version().number()));
+    }
+
+    /** Holds the version, and has all that the work plans read it. */
+    public <T> T onOneVersion(Callable<T> work) throws Exception {
+        holdVersion();
+        if (hold.isEmpty()) {
+            return work.call();
+        }
+        return VersionCatalog.reading(hold.get(), () -> {
+            try {
+                return work.call();
+            } catch (Exception e) {
+                throw ExceptionUtils.asRuntimeException(e);
+            }
+        });
+    }
+
+    /** Waits, within bounds, until the query may run. From then on, this thread's jobs are the query's. */
+    public void admit() throws InterruptedException {
+        QuerySubmission request = query.request();
+        ticket = desk.admission().enter(request.user(), request.group());
+        int pool = awaitTurn();
+        awaitWorkers();
+        desk.audit().started(query);
+        JOB_PROPERTIES.forEach(name -> outerProperties.put(name, spark.getLocalProperty(name)));
+        spark.setJobGroup(jobGroup, request.group() + ": " + request.text(), true);
+        spark.setLocalProperty(POOL, "share-" + pool);
+        spark.setLocalProperty(ServerContext.CALLER, request.user().name());
+        scope = Hypercube.scope(session);
+        watch = Hypercube.watch(session, query::estimated);
+        query.start(watch, new StageProgress(new JavaSparkContext(spark).statusTracker(), jobGroup));
+        cancelWhenStopped(query, spark, jobGroup);
+    }
+
+    public void succeed() {
+        end(Optional.empty());
+    }
+
+    /** Returns what to throw at the client. */
+    public CodedException fail(Throwable thrown) {
+        CodedFailure seen = CodedFailure.of(thrown);
+        // A load that was stopped while it published may still have been published.
+        CodedFailure why = seen.code() == ErrorCode.OUTCOME_UNKNOWN
+                ? seen
+                : query.stopped().getNow(seen);
+        if (why.code() == ErrorCode.FAILED) {
+            ServerContext.LOG.warn("Query {} failed", query.request().id(), thrown);
+        }
+        end(Optional.of(why));
+        return why.exception(thrown);
+    }
+
+    private static Optional<Instant> deadlineOf(SparkSession session) {
+        long epochMillis = NumberUtils.toLong(session.conf().get(SessionSettingsGuard.DEADLINE, ""));
+        return epochMillis > 0 ? Optional.of(Instant.ofEpochMilli(epochMillis)) : Optional.empty();
+    }
+
+    /**
+     * The query's scope hears of this, and also stops what is not yet a job. Static, so that a query that is remembered
+     * keeps no session alive.
+     */
+    private static void cancelWhenStopped(TrackedQuery query, SparkContext spark, String jobGroup) {
+        query.stopped()
+                .thenAccept(
+                        why -> spark.cancelJobGroup(jobGroup, why.exception().getMessage()));
+    }
+
+    private int awaitTurn() throws InterruptedException {
+        CompletableFuture<Integer> turn = ticket.turn();
+        Duration wait = GatewaySetting.QUEUE_WAIT.duration(desk.conf());
+        var moved = new CountDownLatch(1);
+        CompletableFuture.anyOf(turn, query.stopped()).thenRun(moved::countDown);
+        if (!moved.await(wait.toMillis(), TimeUnit.MILLISECONDS)) {
+            throw new CodedException(
+                    ErrorCode.LIMIT_REACHED,
+                    "The query waited %d s for its turn, behind %d running. Try later."
+                            .formatted(wait.toSeconds(), desk.admission().running()));
+        }
+        query.failIfStopped();
+        return turn.join();
+    }
+
+    /** The desk stops every query if workers stay too few, which bounds this wait. */
+    private void awaitWorkers() throws InterruptedException {
+        while (!desk.enoughWorkers() || !desk.workers().settled()) {
+            query.failIfStopped();
+            Thread.sleep(POLL_MILLIS);
+        }
+    }
+
+    private void end(Optional<CodedFailure> outcome) {
+        try {
+            if (watch != null) {
+                watch.close();
+                scope.close();
+                outerProperties.forEach(spark::setLocalProperty);
+            }
+            query.end(outcome);
+        } finally {
+            desk.queries().retire(query);
+            if (ticket != null) {
+                ticket.close();
+            }
+        }
+        hold.ifPresent(VersionPin::close);
+        desk.totals().add(query);
+        desk.audit().ended(query);
+    }
+}

@@ -1,0 +1,185 @@
+package hypercube.gateway.query;
+
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.access.ResultPathGuard;
+import hypercube.gateway.access.User;
+import hypercube.gateway.access.UserRegistry;
+import hypercube.gateway.result.FileTransferArea;
+import hypercube.store.disk.LocationParser;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.SparkConf;
+import org.apache.spark.SparkContext;
+import org.apache.spark.sql.classic.SparkSession;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What all sessions of one driver share: the queue of queries, the users, the audit log, and the watchdog. */
+public final class ServerContext {
+    /** The session setting in which the server names whom it has authenticated. No analyst can change it. */
+    public static final String CALLER = "spark.hypercube.gateway.caller";
+
+    static final Logger LOG = LoggerFactory.getLogger(ServerContext.class);
+
+    /** Spark creates catalogs and rules by class name, so they find the desk here. A JVM has one driver at a time. */
+    private static volatile ServerContext current;
+
+    private final SparkContext spark;
+    private final SparkConf conf;
+    private final Admission admission;
+    private final AvailableExecutors workers;
+    private final Optional<UserRegistry> users;
+    private final AuditLog audit;
+    private final QueryRegistry queries = new QueryRegistry();
+    private final QueryCounters totals = new QueryCounters();
+    private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
+            3,
+            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("desk-%d").build());
+    private long enoughWorkersNanos = System.nanoTime();
+
+    private interface PeriodicTask {
+        void run() throws IOException;
+    }
+
+    private ServerContext(SparkContext spark, AvailableExecutors workers, Optional<UserRegistry> users)
+            throws IOException {
+        this.spark = spark;
+        this.conf = spark.getConf();
+        this.workers = workers;
+        this.users = users;
+        admission = new Admission(GatewaySetting.QUERIES.count(conf), GatewaySetting.ANALYST_WAITING.count(conf));
+        audit = new AuditLog(
+                GatewaySetting.NAME.text(conf),
+                GatewaySetting.AUDIT_FILE.find(conf).map(LocationParser::local));
+    }
+
+    /** @param users none if every client is trusted as an operator */
+    public static ServerContext open(SparkContext spark, AvailableExecutors workers, Optional<UserRegistry> users) {
+        try {
+            var desk = new ServerContext(spark, workers, users);
+            desk.every(Duration.ofMillis(500), desk::stopOverdue);
+            desk.every(Duration.ofHours(1), () -> desk.spool().sweep());
+            users.ifPresent(known -> desk.every(Duration.ofSeconds(1), known::refresh));
+            current = desk;
+            return desk;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public static ServerContext current() {
+        return current;
+    }
+
+    /** One of the gateway's own folders, which stand beside the store's. */
+    public static Path folder(SparkConf conf, String name) {
+        String store = GatewaySetting.STORE.text(conf);
+        return new Path(
+                LocationParser.isUrl(store) ? LocationParser.writable(store) : new Path(new File(store).toURI()), name);
+    }
+
+    /** A session that an admitted query has opened for its own work, as a load does, acts for that query's user. */
+    public User caller(SparkSession session) {
+        String working = Objects.toString(session.sparkContext().getLocalProperty(CALLER), "");
+        String name = session.sessionState().conf().getConfString(CALLER, working);
+        if (users.isEmpty()) {
+            return User.operator(name.matches("\\w[\\w.@-]*") ? name : System.getProperty("user.name"));
+        }
+        return users.get()
+                .named(name)
+                .orElseThrow(() -> new CodedException(ErrorCode.BAD_CREDENTIALS, "The session has no known user."));
+    }
+
+    public SparkConf conf() {
+        return conf;
+    }
+
+    public Admission admission() {
+        return admission;
+    }
+
+    public AvailableExecutors workers() {
+        return workers;
+    }
+
+    public Optional<UserRegistry> users() {
+        return users;
+    }
+
+    public AuditLog audit() {
+        return audit;
+    }
+
+    public QueryRegistry queries() {
+        return queries;
+    }
+
+    public QueryCounters totals() {
+        return totals;
+    }
+
+    public ResultPathGuard places() {
+        return new ResultPathGuard(folder(conf, "results"));
+    }
+
+    public FileTransferArea spool() {
+        return new FileTransferArea(folder(conf, "spool"));
+    }
+
+    boolean enoughWorkers() {
+        return workers.held() >= GatewaySetting.MIN_WORKERS.count(conf);
+    }
+
+    /** Spark would let a job wait for executors for ever. */
+    private void stopOverdue() {
+        if (enoughWorkers()) {
+            enoughWorkersNanos = System.nanoTime();
+        }
+        Duration lacking = Duration.ofNanos(System.nanoTime() - enoughWorkersNanos);
+        Duration workerWait = GatewaySetting.WORKER_WAIT.duration(conf);
+        Duration timeout = GatewaySetting.QUERY_TIMEOUT.duration(conf);
+        for (TrackedQuery query : queries.live()) {
+            String user = query.request().user().name();
+            if (lacking.compareTo(workerWait) > 0 && query.elapsed().compareTo(workerWait) > 0) {
+                query.stop(
+                        ErrorCode.TOO_FEW_WORKERS,
+                        "After %d s this gateway has %d workers and needs %d: the others are down, or busy at another gateway. Try later."
+                                .formatted(
+                                        workerWait.toSeconds(),
+                                        workers.held(),
+                                        GatewaySetting.MIN_WORKERS.count(conf)));
+            } else if (query.elapsed().compareTo(timeout) > 0) {
+                query.stop(
+                        ErrorCode.CANCELLED, "The query ran longer than " + GatewaySetting.QUERY_TIMEOUT.key() + ".");
+            } else if (users.isPresent() && users.get().named(user).isEmpty()) {
+                query.stop(ErrorCode.BAD_CREDENTIALS, "The token of " + user + " has been revoked.");
+            }
+        }
+    }
+
+    private void every(Duration period, PeriodicTask chore) {
+        Runnable guarded = () -> {
+            try {
+                if (spark.isStopped()) {
+                    chores.shutdown();
+                } else {
+                    chore.run();
+                }
+            } catch (IOException | RuntimeException e) {
+                LOG.warn("A chore failed and will be tried again: {}", e.toString());
+            }
+        };
+        chores.scheduleWithFixedDelay(guarded, 0, period.toMillis(), TimeUnit.MILLISECONDS);
+    }
+}

@@ -1,0 +1,229 @@
+package hypercube.gateway.query;
+
+import hypercube.core.report.QueryEstimate;
+import hypercube.core.report.QueryReport;
+import hypercube.gateway.CodedFailure;
+import hypercube.spark.QueryStats;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** What is known of one query or load, from its arrival until after its end. Any thread may ask. */
+public final class TrackedQuery {
+    public enum State {
+        QUEUED,
+        RUNNING,
+        COMPLETE,
+        FAILED;
+
+        public String word() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public record Status(State state, String phase, double progress, Optional<QueryEstimate> estimate) {}
+
+    private static final Duration ANNOUNCEMENT = Duration.ofSeconds(5);
+    private static final QueryReport NO_JOIN =
+            new QueryReport(new QueryEstimate(List.of(), List.of(), List.of()), List.of(), 0, 0);
+
+    private final QuerySubmission request;
+    private final String session;
+    private final Optional<Instant> deadline;
+    private final Instant arrived = Instant.now();
+    private final long arrivedNanos = System.nanoTime();
+    private final Map<String, Object> facts = new ConcurrentHashMap<>();
+    private final CompletableFuture<CodedFailure> stopped = new CompletableFuture<>();
+
+    private volatile State state = State.QUEUED;
+    private volatile Duration queued;
+    private volatile Duration took;
+    private volatile QueryStats watch;
+    private volatile StageProgress steps;
+    private volatile QueryReport report = NO_JOIN;
+    private volatile QueryEstimate estimate;
+    private volatile CodedFailure failure;
+
+    /** Guarded by this, which is never held while calling the engine: the engine calls back. */
+    private boolean estimateTaken = true;
+
+    TrackedQuery(QuerySubmission request, String session, Optional<Instant> deadline) {
+        this.deadline = deadline;
+        this.request = request;
+        this.session = session;
+    }
+
+    public QuerySubmission request() {
+        return request;
+    }
+
+    String session() {
+        return session;
+    }
+
+    public Instant arrived() {
+        return arrived;
+    }
+
+    /** That of the night to which the query belongs. */
+    public Optional<Instant> deadline() {
+        return deadline;
+    }
+
+    public State state() {
+        return state;
+    }
+
+    public Duration elapsed() {
+        return took != null ? took : Duration.ofNanos(System.nanoTime() - arrivedNanos);
+    }
+
+    /** Adds a field to the report, such as the version read. */
+    public void note(String field, Object value) {
+        facts.put(field, value);
+    }
+
+    /** Ends the query from outside, for this reason unless it was stopped before. */
+    public void stop(ErrorCode code, String reason) {
+        stopped.complete(new CodedFailure(code, reason));
+    }
+
+    CompletableFuture<CodedFailure> stopped() {
+        return stopped;
+    }
+
+    public void failIfStopped() {
+        if (stopped.isDone()) {
+            throw stopped.join().exception();
+        }
+    }
+
+    /** Returns early if there is an estimate that no client has taken, or the query has ended. */
+    public Status awaitStatus(Duration wait) throws InterruptedException {
+        synchronized (this) {
+            await(wait, () -> !estimateTaken || !live());
+            estimateTaken = true;
+            notifyAll();
+        }
+        return status();
+    }
+
+    public synchronized void awaitEnd(Duration wait) throws InterruptedException {
+        await(wait, () -> !live());
+    }
+
+    public boolean live() {
+        return took == null;
+    }
+
+    /** Whether the engine keeps it waiting for other queries. */
+    public boolean isHeldBack() {
+        QueryStats running = watch;
+        return running != null && running.isHeldBack();
+    }
+
+    /** Unlike {@link #status}, this needs none of the scheduler's locks. */
+    public String phase() {
+        QueryStats running = watch;
+        return running != null && request.mayJoin() ? running.phase() : "preparing";
+    }
+
+    public Status status() {
+        State now = state;
+        QueryStats running = watch;
+        // The phase first: the estimate is set before it turns to joining, so the two can then not disagree.
+        String phase = phase();
+        Optional<QueryEstimate> soFar = Optional.ofNullable(estimate);
+        if (running == null) {
+            return new Status(now, now.word(), now == State.COMPLETE ? 1 : 0, soFar);
+        }
+        return (running.hasRounds() ? Optional.<StageProgress.Stage>empty() : steps.latest())
+                .map(step -> new Status(now, "step " + step.number(), step.fraction(), soFar))
+                .orElseGet(() -> new Status(now, phase, running.progress(), soFar));
+    }
+
+    public QueryReport report() {
+        QueryStats running = watch;
+        return running == null ? report : running.report();
+    }
+
+    public Optional<CodedFailure> failure() {
+        return Optional.ofNullable(failure);
+    }
+
+    /** The report under the names that JSON output gives them, as it reads once the query is in this state. */
+    public Map<String, Object> fields(State as) {
+        var fields = new LinkedHashMap<String, Object>();
+        fields.put("status", as.word());
+        fields.put("id", request.id());
+        fields.putAll(facts);
+        fields.put("seconds", List.of(elapsed().toNanos() / 1e9));
+        fields.put("queued_seconds", (queued == null ? elapsed() : queued).toNanos() / 1e9);
+        failure().ifPresent(why -> fields.put("error", Map.of("code", why.code(), "message", why.message())));
+        fields.putAll(report().fields());
+        return fields;
+    }
+
+    public Optional<Object> fact(String field) {
+        return Optional.ofNullable(facts.get(field));
+    }
+
+    void start(QueryStats watch, StageProgress steps) {
+        this.steps = steps;
+        this.watch = watch;
+        state = State.RUNNING;
+        queued = elapsed();
+    }
+
+    /** Hears from the engine before a block's rows move. Throwing keeps them where they are. */
+    synchronized void estimated(QueryEstimate soFar) {
+        // Blocks side by side are announced by threads of their own, so an earlier estimate may arrive later.
+        if (estimate == null || soFar.blocks().size() >= estimate.blocks().size()) {
+            estimate = soFar;
+        }
+        long limit = request.user().estimatedRows();
+        if (soFar.rows() > limit) {
+            throw new CodedException(
+                    ErrorCode.FORBIDDEN,
+                    "The query would shuffle %,d rows, and the limit of %s is %,d. EXPLAIN says how to ship fewer."
+                            .formatted(soFar.rows(), request.user().name(), limit));
+        }
+        estimateTaken = false;
+        notifyAll();
+        try {
+            await(request.announce() ? ANNOUNCEMENT : Duration.ZERO, () -> estimateTaken);
+        } catch (InterruptedException e) {
+            // Whoever interrupted the thread knows why, which may be that another stage of the query has failed.
+            Thread.currentThread().interrupt();
+        }
+        failIfStopped();
+    }
+
+    void end(Optional<CodedFailure> outcome) {
+        report = report();
+        failure = outcome.orElse(null);
+        state = outcome.isPresent() ? State.FAILED : State.COMPLETE;
+        watch = null;
+        synchronized (this) {
+            took = elapsed();
+            notifyAll();
+        }
+    }
+
+    private void await(Duration wait, BooleanSupplier done) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + wait.toNanos();
+        while (!done.getAsBoolean() && deadlineNanos - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package hypercube.gateway.result;
+
+import com.google.common.hash.Hashing;
+import hypercube.gateway.GatewayFiles;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+
+/** Files on their way between a client's machine and the cluster: large results going out, and inputs coming in. */
+public record FileTransferArea(Path root) {
+    private static final int CHUNK_BYTES = 8 << 20;
+    private static final Pattern NOT_PLAIN = Pattern.compile("/\\.{0,2}/|:");
+    private static final Duration KEPT = Duration.ofDays(1);
+    private static final Duration TASKS_STOP = Duration.ofSeconds(2);
+
+    /** A folder for one run's attempts, even if the query's id has been used before. */
+    public Path scratch(String user, String id) {
+        return new Path(folder(user, id), UUID.randomUUID().toString());
+    }
+
+    public void keep(String user, String id, ParquetResult result) throws IOException {
+        for (int i = 0; i < result.parts().size(); i++) {
+            GatewayFiles.of(root).delete(part(user, id, i), false);
+            GatewayFiles.rename(result.parts().get(i), part(user, id, i));
+        }
+    }
+
+    /** Deletes, in the background, what a run that failed has written. What stays behind is left to the sweep. */
+    public void discard(Path scratch) {
+        CompletableFuture.runAsync(
+                () -> Failable.run(() -> GatewayFiles.of(root).delete(scratch, true)),
+                CompletableFuture.delayedExecutor(TASKS_STOP.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    /** The next chunk of a part; empty at its end. */
+    public byte[] fetch(String user, String id, int part, long offset) throws IOException {
+        try {
+            Path file = part(user, id, part);
+            boolean within = offset >= 0
+                    && offset < GatewayFiles.of(root).getFileStatus(file).getLen();
+            return within ? GatewayFiles.read(file, offset, CHUNK_BYTES) : new byte[0];
+        } catch (FileNotFoundException e) {
+            throw new CodedException(ErrorCode.FILE_NOT_FOUND, "No part %d is kept of query %s.".formatted(part, id));
+        }
+    }
+
+    public void release(String user, String id) throws IOException {
+        GatewayFiles.of(root).delete(folder(user, id), true);
+    }
+
+    /** Begins a file at offset 0, and otherwise adds to its end. */
+    public Path upload(String name, long offset, byte[] bytes) throws IOException {
+        if (!GatewayFiles.canName(name) || NOT_PLAIN.matcher("/" + name + "/").find()) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION, "An upload needs a plain relative name, not '" + name + "'.");
+        }
+        var file = new Path(root, "upload-" + name);
+        var disk = GatewayFiles.of(root);
+        long length =
+                offset == 0 || !disk.exists(file) ? 0 : disk.getFileStatus(file).getLen();
+        if (offset != length) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION, "%s has %d bytes, so it cannot go on at %d.".formatted(name, length, offset));
+        }
+        try (var out = offset == 0 ? GatewayFiles.create(file) : GatewayFiles.append(file)) {
+            out.write(bytes);
+        }
+        return disk.makeQualified(file);
+    }
+
+    /** Removes what clients have abandoned. */
+    public void sweep() throws IOException {
+        var disk = GatewayFiles.of(root);
+        for (FileStatus entry : disk.exists(root) ? disk.listStatus(root) : new FileStatus[0]) {
+            if (entry.getModificationTime() < System.currentTimeMillis() - KEPT.toMillis()) {
+                disk.delete(entry.getPath(), true);
+            }
+        }
+    }
+
+    private Path folder(String user, String id) {
+        return new Path(root, "result-" + Hashing.sha256().hashString(user + "/" + id, StandardCharsets.UTF_8));
+    }
+
+    private Path part(String user, String id, int index) {
+        return new Path(folder(user, id), "part-" + index);
+    }
+}

@@ -1,0 +1,106 @@
+package hypercube.gateway.server;
+
+import hypercube.gateway.access.User;
+import hypercube.gateway.internals.ConnectExecution;
+import hypercube.gateway.query.QueryLifecycle;
+import hypercube.gateway.query.QuerySubmission;
+import hypercube.gateway.query.ServerContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.spark.sql.catalyst.plans.logical.Command;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.catalyst.trees.TreePattern;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.command.DataWritingCommand;
+
+/**
+ * Puts a client's ordinary queries and DataFrames through the same admission, limits and audit as {@code CALL run}.
+ *
+ * <p>Connect has no hook around a request, but gives each execution a thread of its own. So a query begins when that
+ * thread is about to optimise a plan that needs workers, and ends with the thread.
+ */
+final class PlainQueryInterceptor extends Rule<LogicalPlan> {
+    private static final int MAX_TEXT = 8192;
+
+    /** Spark answers these on the driver when all that is below them is local. */
+    private static final Set<String> LOCAL = Set.of(
+            "LocalRelation",
+            "CommandResult",
+            "Project",
+            "Filter",
+            "GlobalLimit",
+            "LocalLimit",
+            "SubqueryAlias",
+            "View");
+
+    private static final ExecutorService ENDINGS = Executors.newCachedThreadPool();
+
+    /** Set while this thread handles a request that it answers itself, such as a DataFrame's explain(). */
+    private static final ThreadLocal<List<QueryLifecycle>> INLINE = new ThreadLocal<>();
+
+    private final SparkSession session;
+
+    PlainQueryInterceptor(SparkSession session) {
+        this.session = session;
+    }
+
+    static void during(Runnable request) {
+        var runs = new ArrayList<QueryLifecycle>();
+        INLINE.set(runs);
+        try {
+            request.run();
+        } finally {
+            INLINE.remove();
+            runs.forEach(QueryLifecycle::succeed);
+        }
+    }
+
+    @Override
+    public LogicalPlan apply(LogicalPlan plan) {
+        boolean executing = ConnectExecution.ownsThisThread();
+        if (!executing && INLINE.get() == null
+                || QueryLifecycle.admitted(session.sparkContext())
+                || !needsWorkers(plan)) {
+            return plan;
+        }
+        if (!executing) {
+            admit(plan, UUID.randomUUID().toString(), "explain", "", INLINE.get()::add);
+            return plan;
+        }
+        var execution = ConnectExecution.ofThisThread(session.sparkContext());
+        Consumer<QueryLifecycle> endWithIt = run -> execution.awaitEnd().ifPresentOrElse(run::fail, run::succeed);
+        admit(plan, execution.id(), "query", execution.sql(), run -> ENDINGS.execute(() -> endWithIt.accept(run)));
+        return plan;
+    }
+
+    /** @param sql empty for a DataFrame, whose plan is logged instead */
+    private void admit(LogicalPlan plan, String id, String action, String sql, Consumer<QueryLifecycle> endLater) {
+        ServerContext desk = ServerContext.current();
+        User user = desk.caller(session);
+        String text = sql.isEmpty() ? StringUtils.abbreviate(plan.treeString(), MAX_TEXT) : sql;
+        var run = new QueryLifecycle(desk, session, new QuerySubmission(id, user, user.name(), action, text, false));
+        try {
+            run.holdVersion();
+            run.admit();
+            endLater.accept(run);
+        } catch (Throwable thrown) {
+            throw run.fail(thrown);
+        }
+    }
+
+    private static boolean needsWorkers(LogicalPlan plan) {
+        if (plan instanceof Command) {
+            return plan instanceof DataWritingCommand || plan instanceof V2WriteCommand;
+        }
+        return plan.containsPattern(TreePattern.PLAN_EXPRESSION())
+                || plan.exists(node -> !LOCAL.contains(node.getClass().getSimpleName()));
+    }
+}

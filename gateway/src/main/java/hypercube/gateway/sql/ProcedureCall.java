@@ -1,0 +1,84 @@
+package hypercube.gateway.sql;
+
+import hypercube.gateway.access.User;
+import hypercube.gateway.query.QueryLifecycle;
+import hypercube.gateway.query.QuerySubmission;
+import hypercube.gateway.query.ServerContext;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.unsafe.types.UTF8String;
+
+/** One use of a procedure: who calls it, in which session, and with what. */
+record ProcedureCall(ServerContext desk, SparkSession session, User user, Procedure procedure, InternalRow arguments) {
+    interface QueryWork {
+        ProcedureResult answer(QueryLifecycle run) throws Exception;
+    }
+
+    /** Empty if the argument is NULL or left out, or if the procedure has no such parameter. */
+    <T> Optional<T> find(String name, Class<T> type) {
+        for (int i = 0; i < procedure.parameters().size(); i++) {
+            var parameter = procedure.parameters().get(i);
+            if (parameter.name().equals(name) && !arguments.isNullAt(i)) {
+                Object value = arguments.get(i, parameter.dataType());
+                return Optional.of(type.cast(value instanceof UTF8String ? value.toString() : value));
+            }
+        }
+        return Optional.empty();
+    }
+
+    <T> T need(String name, Class<T> type) {
+        return find(name, type).orElseThrow(() -> bad(name, "cannot be NULL"));
+    }
+
+    String text(String name) {
+        return need(name, String.class);
+    }
+
+    long number(String name, long fallback, long least, long most) {
+        long value = find(name, Number.class).map(Number::longValue).orElse(fallback);
+        if (value < least || value > most) {
+            throw bad(name, "must be from %d to %d, not %d".formatted(least, most, value));
+        }
+        return value;
+    }
+
+    boolean flag(String name) {
+        return find(name, Boolean.class).orElse(false);
+    }
+
+    /** A path or URL that the caller may use. */
+    Path place(String name) {
+        try {
+            return desk.places().resolve(user, text(name));
+        } catch (CodedException e) {
+            throw desk.audit().refused(user.name(), procedure.name(), e);
+        }
+    }
+
+    CodedException bad(String name, String why) {
+        return new CodedException(ErrorCode.BAD_OPTION, "In %s, %s %s.".formatted(procedure.name(), name, why));
+    }
+
+    /** Does work for the cluster as a query of the gateway: one that can be followed and cancelled, and is audited. */
+    ProcedureResult tracked(String text, QueryWork work) {
+        String id = find("id", String.class).orElseGet(() -> UUID.randomUUID().toString());
+        String group = find("analyst", String.class)
+                .filter(any -> user.mayDoAnything())
+                .orElse(user.name());
+        var run = new QueryLifecycle(
+                desk, session, new QuerySubmission(id, user, group, procedure.name(), text, flag("announce")));
+        ProcedureResult answer;
+        try {
+            answer = work.answer(run);
+        } catch (Throwable thrown) {
+            throw run.fail(thrown);
+        }
+        run.succeed();
+        return answer;
+    }
+}

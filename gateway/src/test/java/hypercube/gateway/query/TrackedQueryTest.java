@@ -1,0 +1,54 @@
+package hypercube.gateway.query;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.report.JoinEstimate;
+import hypercube.core.report.QueryEstimate;
+import hypercube.gateway.access.User;
+import hypercube.spark.Hypercube;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.classic.SparkSession;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+@Tag("slow")
+class TrackedQueryTest {
+    @Test
+    void anEstimateThatIsOvertakenOnItsWayHidesNoLaterBlock() {
+        var query = new TrackedQuery(
+                new QuerySubmission("1", User.operator("ann"), "ann", "run", "", false), "", Optional.empty());
+        var block = new JoinEstimate(1, 1, Map.of(), List.of(), 100, 100, 100, 0, 0, List.of());
+        query.estimated(new QueryEstimate(List.of(block, block), List.of(), List.of()));
+        query.estimated(new QueryEstimate(List.of(block), List.of(), List.of()));
+        assertEquals(200, query.status().estimate().orElseThrow().rows());
+    }
+
+    /** The engine's lock holds the status up where it reads the phase, which may turn to joining meanwhile. */
+    @Test
+    void aStatusHasEveryEstimateThatCameBeforeItsPhaseWasRead() throws Exception {
+        var query = new TrackedQuery(
+                new QuerySubmission("1", User.operator("ann"), "ann", "run", "", false), "", Optional.empty());
+        try (var spark = SparkSession.builder()
+                        .master("local[1]")
+                        .config("spark.ui.enabled", false)
+                        .create();
+                var watch = Hypercube.watch(spark, query::estimated)) {
+            query.start(watch, new StageProgress(new JavaSparkContext(spark.sparkContext()).statusTracker(), "none"));
+            var status = new FutureTask<>(query::status);
+            synchronized (watch) {
+                var asking = new Thread(status);
+                asking.start();
+                while (asking.isAlive() && asking.getState() != Thread.State.BLOCKED) {
+                    Thread.sleep(1);
+                }
+                query.estimated(new QueryEstimate(List.of(), List.of(), List.of()));
+            }
+            assertTrue(status.get().estimate().isPresent());
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package hypercube.spark
+
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.plan.OptimizerFeatures
+import hypercube.core.tile.TileBlockHeader
+import hypercube.spark.driver.HypercubeConf
+import org.apache.spark.sql.internal.SQLConf
+
+final case class HypercubeSetting(name: String, defaultValue: String, doc: String) {
+  private[spark] def isOn(conf: SQLConf): Boolean = read(conf, "true or false")(_.toBooleanOption)
+
+  /** None for 0, which leaves the choice to the engine. */
+  private[spark] def count(conf: SQLConf, most: Long): Option[Long] =
+    Some(read(conf, s"a whole number from 0 to $most")(_.toLongOption.filter(n => n >= 0 && n <= most))).filter(_ > 0)
+
+  private def read[T](conf: SQLConf, expected: String)(parse: String => Option[T]): T = {
+    val text = conf.getConfString(name, defaultValue)
+    parse(text.trim).getOrElse(throw new IllegalArgumentException(s"$name must be $expected, not '$text'"))
+  }
+}
+
+/** The engine's settings, all of which a session may change. */
+object HypercubeSettings {
+  private val MaxWorkers = 100000L
+
+  private def setting(name: String, default: Any, doc: String) =
+    HypercubeSetting(s"spark.hypercube.$name", default.toString, doc)
+
+  private val Enabled =
+    setting("enabled", true, "Run each block of inner joins in one round. If false, Spark joins pair by pair.")
+  private val Workers =
+    setting("workers", 0, "Lay the grid out for this many separate workers; 0 chooses for the cluster as it is.")
+  private val Skew = setting("skew", true, "Balance keys by their weight, and split those too heavy for one bucket.")
+  private val Fold = setting("fold", true, "Send a row to a cell once, however many atoms of a self-join use it there.")
+  private val Bands =
+    setting("bands", true, "Use bounds between tables, as on time or amount, as dimensions of the grid.")
+  private val Prune =
+    setting("prune", true, "Pass key filters along the join graph where they save more than they cost.")
+  private val Share =
+    setting(
+      "share",
+      false,
+      "Keep a table version's decoded columns on the executors, and let expected queries that are alike share a round.")
+  private val CellMemory = setting(
+    "cellMemory",
+    0,
+    "The bytes that one cell may hold before it works from disk; 0 goes by the executor's memory.")
+  private val BlockRows =
+    setting("blockRows", 65536, "The most rows in a block of the shuffle, and in a batch of the join.")
+  private val Slices = setting("slices", 0, "The slices that each cell is cut into; 0 goes by the work.")
+  private val Eager =
+    setting("eager", false, "For tests: fold, band, prune and split wherever possible, whatever it costs.")
+
+  def all(): java.util.List[HypercubeSetting] =
+    Seq(Enabled, Workers, Skew, Fold, Bands, Prune, Share, CellMemory, BlockRows, Slices, Eager).asJava
+
+  private[spark] def isEnabled(conf: SQLConf): Boolean = Enabled.isOn(conf)
+
+  private[spark] def tuning(conf: SQLConf): HypercubeConf = HypercubeConf(
+    Workers.count(conf, MaxWorkers).map(_.toInt),
+    new OptimizerFeatures(Skew.isOn(conf), Fold.isOn(conf), Bands.isOn(conf), Eager.isOn(conf)),
+    Prune.isOn(conf),
+    Share.isOn(conf),
+    CellMemory.count(conf, Long.MaxValue),
+    BlockRows.count(conf, TileBlockHeader.MAX_ROWS.toLong).fold(BlockRows.defaultValue.toInt)(_.toInt),
+    Slices.count(conf, 256).map(_.toInt)
+  )
+}

@@ -1,0 +1,81 @@
+package hypercube.spark
+
+import java.util.concurrent.locks.ReentrantLock
+
+import scala.collection.mutable
+
+import hypercube.spark.codegen.InputEvaluationException
+import hypercube.spark.driver.{JoinProgress, MultiwayJoinExecution}
+import hypercube.spark.family.Family
+import hypercube.spark.recognise.{CubeJoin, MultiJoin, Repeatability}
+import hypercube.spark.scope.{QueryScope, QueryScopes}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, UnionLoop}
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.{QueryExecution, SQLExecution}
+
+/**
+ * The blocks of one query that have their estimates and have not begun to join.
+ *
+ * Spark starts each block when it needs that block's rows. The first one to start prepares all those whose inputs can
+ * be read where they lie, so that the query's estimate covers them before any row moves.
+ */
+private final class PreparedJoins(plan: LogicalPlan) {
+  private val preparing = new ReentrantLock
+  private val prepared = mutable.Map.empty[MultiJoin, () => RDD[InternalRow]]
+
+  /** A recursion plans its blocks anew for each step. */
+  private var unprepared = plan
+    .transformDown { case loop: UnionLoop => loop.anchor }
+    .collectWithSubqueries {
+      case cube: CubeJoin if cube.block.sources.map(_.plan).forall(Repeatability.isPlain) => cube
+    }
+    .distinctBy(_.block)
+
+  /** None for a block that needs other rows first, or that has been taken before. */
+  private def take(block: MultiJoin)(prepare: CubeJoin => () => RDD[InternalRow]): Option[() => RDD[InternalRow]] = {
+    preparing.lockInterruptibly()
+    try {
+      while (unprepared.nonEmpty) {
+        prepared(unprepared.head.block) = prepare(unprepared.head)
+        unprepared = unprepared.tail
+      }
+      prepared.remove(block)
+    } finally preparing.unlock()
+  }
+}
+
+private object PreparedJoins {
+  private val byQuery = mutable.WeakHashMap.empty[QueryExecution, PreparedJoins]
+
+  /** The block's rows, for the query that this thread works for. */
+  def output(session: SparkSession, cube: CubeJoin): RDD[InternalRow] =
+    QueryScopes.of(session.sparkContext).inQuery { scope =>
+      val prepared = ofThisQuery(session).flatMap(_.take(cube.block)(prepare(session, scope, _)))
+      prepared.getOrElse(prepare(session, scope, cube))()
+    }
+
+  private def ofThisQuery(session: SparkSession): Option[PreparedJoins] = for {
+    id <- Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
+    query <- Option(SQLExecution.getQueryExecution(id.toLong))
+    plan = query.optimizedPlan
+  } yield synchronized(byQuery.getOrElseUpdate(query, new PreparedJoins(plan)))
+
+  private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin): () => RDD[InternalRow] = {
+    val tuning = HypercubeSettings.tuning(session.sessionState.conf).copy(expectedRounds = Family.rounds(session))
+    val audience = QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session)).audience
+    Family.output(session, scope, cube.block, cube.totals, tuning, audience).map(rows => () => rows).getOrElse {
+      val progress = new JoinProgress(cube.block.round)
+      try {
+        QueryScopes.of(session.sparkContext).attempt(scope) {
+          new MultiwayJoinExecution(session, _, cube.block, tuning, progress).prepare(cube.totals, audience)
+        }
+      } catch {
+        case InputEvaluationException() =>
+          audience.forget(progress)
+          () => cube.fallback(session).executedPlan.execute()
+      }
+    }
+  }
+}

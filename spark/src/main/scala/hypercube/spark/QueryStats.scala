@@ -1,0 +1,97 @@
+package hypercube.spark
+
+import java.util.concurrent.atomic.AtomicInteger
+import java.util.function.Consumer
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.report.{QueryEstimate, QueryReport}
+import hypercube.spark.driver.{JoinProgress, QueryListener}
+import hypercube.spark.recognise.MultiJoin
+
+/** One query's progress and report. Any thread may read it, also after a failure and after closing. */
+final class QueryStats private[spark] (onEstimate: Consumer[QueryEstimate], onClose: () => Unit) extends AutoCloseable {
+  private var rounds = Vector.empty[JoinProgress]
+  private val knownBlocks = mutable.WeakHashMap.empty[MultiJoin, Unit]
+  private var plannedBlocks = 0
+  private var fallbacks = Vector.empty[String]
+  private val exchangeRows = mutable.Map.empty[Int, Long]
+  private var borrowed = Vector.empty[JoinProgress]
+  private var siftedRows = 0L
+  private var furthest = 0.0
+  private val waits = new AtomicInteger
+
+  def report(): QueryReport = {
+    val (followed, lent, otherRows) = synchronized((rounds, borrowed, exchangeRows.values.sum + siftedRows))
+    new QueryReport(estimate, followed.flatMap(_.report).asJava, otherRows, lent.flatMap(_.report).map(_.rows).sum)
+  }
+
+  /** Until it has, the phase and the progress say nothing. */
+  def hasRounds(): Boolean = synchronized(rounds.nonEmpty)
+
+  /** "surveying", "packing" or "joining". Rows move only in the last, after the estimate. */
+  def phase(): String = synchronized(rounds).lastOption.fold("surveying")(_.phase)
+
+  /** Whether the engine keeps the query waiting for others. */
+  def isHeldBack(): Boolean = waits.get > 0
+
+  /** From 0 to 1, and never backwards. */
+  def progress(): Double = {
+    val fractions = synchronized(rounds).map(_.fraction)
+    synchronized {
+      furthest = math.max(furthest, fractions.sum / math.max(1, fractions.size))
+      furthest
+    }
+  }
+
+  override def close(): Unit = onClose()
+
+  private[spark] object audience extends QueryListener {
+    override def follow(round: JoinProgress): Unit = QueryStats.this.synchronized(rounds :+= round)
+
+    override def announce(): Unit = onEstimate.accept(estimateSoFar)
+
+    override def borrow(round: JoinProgress): Unit = QueryStats.this.synchronized {
+      rounds :+= round
+      borrowed :+= round
+    }
+
+    override def forget(round: JoinProgress): Unit = QueryStats.this.synchronized {
+      rounds = rounds.diff(Seq(round))
+      borrowed = borrowed.diff(Seq(round))
+    }
+
+    override def heldBack(waiting: => Unit): Unit = {
+      waits.incrementAndGet()
+      try waiting
+      finally waits.decrementAndGet()
+    }
+
+    override def moved(otherRows: Long): Unit = QueryStats.this.synchronized(siftedRows += otherRows)
+  }
+
+  /** Adaptive execution plans a block again after each stage, and it counts once. */
+  private[spark] def planned(block: MultiJoin): Unit = synchronized {
+    if (knownBlocks.put(block, ()).isEmpty) plannedBlocks += 1
+  }
+
+  private[spark] def leftToSpark(join: String): Unit = synchronized { fallbacks = (fallbacks :+ join).distinct }
+
+  private[spark] def exchanged(exchange: Int, rows: Long): Unit = synchronized(exchangeRows(exchange) = rows)
+
+  private[spark] def hasJoin: Boolean = synchronized(rounds.nonEmpty || fallbacks.nonEmpty)
+
+  /** Says so if the query's plan has blocks that are still to be estimated. */
+  private def estimateSoFar: QueryEstimate = {
+    val soFar = estimate
+    val later = "the query's other blocks of joins. Each is estimated before its own rows move."
+    if (soFar.blocks.size >= synchronized(plannedBlocks)) soFar
+    else new QueryEstimate(soFar.blocks, soFar.fallbacks, java.util.List.of(later))
+  }
+
+  private def estimate: QueryEstimate = {
+    val (followed, left) = synchronized((rounds, fallbacks))
+    new QueryEstimate(followed.flatMap(_.estimate).asJava, left.asJava, java.util.List.of())
+  }
+}

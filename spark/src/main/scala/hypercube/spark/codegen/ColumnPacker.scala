@@ -1,0 +1,138 @@
+package hypercube.spark.codegen
+
+import java.lang.Double.doubleToRawLongBits
+
+import hypercube.core.tile.{ColumnarRows, WordColumnBuilder}
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{BoundReference, UnsafeProjection}
+import org.apache.spark.sql.execution.vectorized.WritableColumnVector
+import org.apache.spark.sql.types._
+import org.apache.spark.sql.vectorized.{ColumnVector, ColumnarBatch}
+
+/** Turns Spark's rows and column batches into the core's columns. */
+final class ColumnPacker(types: Seq[DataType], capacity: Int) {
+  private val appenders = types.zipWithIndex.map { case (dataType, ordinal) =>
+    ColumnPacker.appender(dataType, ordinal)
+  }.toArray
+  private val builders = Array.fill(types.size)(new WordColumnBuilder(capacity))
+  private var size = 0
+
+  /** A wide table has shorter chunks, and no larger ones. */
+  private val shortening = math.max(1, (types.size + ColumnPacker.ChunkColumns - 1) / ColumnPacker.ChunkColumns)
+  private val chunkRows = math.max(1, ColumnPacker.ChunkBatches / shortening) * ColumnPacker.BatchRows
+  private val chunkHeapBytes = ColumnPacker.ChunkHeapBytes / shortening
+
+  def isFull: Boolean = size >= chunkRows || isHeapFull
+
+  def isHeapFull: Boolean = builders.exists(_.heapBytes > chunkHeapBytes)
+
+  def add(row: InternalRow): Unit = {
+    var column = 0
+    while (column < builders.length) {
+      if (row.isNullAt(column)) builders(column).addNull() else appenders(column).append(row, builders(column))
+      column += 1
+    }
+    size += 1
+  }
+
+  def addNulls(): Unit = {
+    builders.foreach(_.addNull())
+    size += 1
+  }
+
+  def add(batch: ColumnarBatch): Unit = {
+    val count = batch.numRows
+    for (column <- builders.indices) {
+      val vector = batch.column(column)
+      val builder = builders(column)
+      if (size + count > capacity) builder.reserve(math.max(size + count, chunkRows))
+      types(column) match {
+        case LongType | TimestampType | TimestampNTZType if !vector.hasNull =>
+          ColumnPacker.addLongs(vector, count, builder)
+        case IntegerType | DateType if !vector.hasNull => ColumnPacker.addInts(vector, count, builder)
+        case decimal: DecimalType
+            if WordTypes.areExact(decimal) && !vector.hasNull && vector.isInstanceOf[WritableColumnVector] =>
+          if (decimal.precision > Decimal.MAX_INT_DIGITS) ColumnPacker.addLongs(vector, count, builder)
+          else ColumnPacker.addInts(vector, count, builder)
+        case _ =>
+          for (row <- 0 until count) {
+            if (vector.isNullAt(row)) builder.addNull() else appenders(column).append(batch.getRow(row), builder)
+          }
+      }
+    }
+    size += count
+  }
+
+  def result(): ColumnarRows = new ColumnarRows(size, builders.map(_.build()))
+}
+
+object ColumnPacker {
+
+  /** Whole batches, and a column just under a mebibyte, which is what a collector's regions are multiples of. */
+  private val ChunkBatches = 31
+  private val BatchRows = 4096
+  private val ChunkColumns = 8
+
+  /** Likewise just under two, with room for the last row. */
+  private val ChunkHeapBytes = (2 << 20) - (64 << 10)
+
+  private trait Appender {
+    def append(row: InternalRow, to: WordColumnBuilder): Unit
+  }
+
+  def ofRows(rows: Iterator[InternalRow], types: Seq[DataType]): Iterator[ColumnarRows] = chunks(rows, types)(_.add(_))
+
+  def ofBatches(batches: Iterator[ColumnarBatch], types: Seq[DataType]): Iterator[ColumnarRows] =
+    chunks(batches, types)(_.add(_))
+
+  private def chunks[T](input: Iterator[T], types: Seq[DataType])(
+      add: (ColumnPacker, T) => Unit): Iterator[ColumnarRows] =
+    Iterator.continually(input).takeWhile(_.hasNext).map { _ =>
+      val packer = new ColumnPacker(types, BatchRows)
+      while (!packer.isFull && input.hasNext) add(packer, input.next())
+      packer.result()
+    }
+
+  private[codegen] def stored(dataType: DataType): DataType = dataType match {
+    case custom: UserDefinedType[_] => stored(custom.sqlType)
+    case other => other
+  }
+
+  private[codegen] def isBytes(dataType: DataType): Boolean =
+    dataType.isInstanceOf[StringType] || dataType == BinaryType
+
+  private def appender(dataType: DataType, at: Int): Appender = stored(dataType) match {
+    case BooleanType => (row, to) => to.add(if (row.getBoolean(at)) 1L else 0L)
+    case ByteType => (row, to) => to.add(row.getByte(at).toLong)
+    case ShortType => (row, to) => to.add(row.getShort(at).toLong)
+    case IntegerType | DateType | _: YearMonthIntervalType => (row, to) => to.add(row.getInt(at).toLong)
+    case FloatType => (row, to) => to.add(doubleToRawLongBits(row.getFloat(at).toDouble))
+    case DoubleType => (row, to) => to.add(doubleToRawLongBits(row.getDouble(at)))
+    case decimal: DecimalType if WordTypes.areExact(decimal) =>
+      (row, to) => to.add(row.getDecimal(at, decimal.precision, decimal.scale).toUnscaledLong)
+    case other if WordTypes.areExact(other) => (row, to) => to.add(row.getLong(at))
+    case _: StringType => (row, to) => addBytes(row.getUTF8String(at).getBytes, to)
+    case BinaryType => (row, to) => addBytes(row.getBinary(at), to)
+    case other =>
+      val wrap = UnsafeProjection.create(Seq(BoundReference(at, other, nullable = true)))
+      (row, to) => addBytes(wrap(row).getBytes, to)
+  }
+
+  private def addBytes(bytes: Array[Byte], to: WordColumnBuilder): Unit = to.add(bytes, 0, bytes.length)
+
+  private def addLongs(vector: ColumnVector, count: Int, to: WordColumnBuilder): Unit = {
+    var row = 0
+    while (row < count) {
+      to.add(vector.getLong(row))
+      row += 1
+    }
+  }
+
+  private def addInts(vector: ColumnVector, count: Int, to: WordColumnBuilder): Unit = {
+    var row = 0
+    while (row < count) {
+      to.add(vector.getInt(row).toLong)
+      row += 1
+    }
+  }
+}

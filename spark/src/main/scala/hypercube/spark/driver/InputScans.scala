@@ -1,0 +1,47 @@
+package hypercube.spark.driver
+
+import hypercube.core.tile.ColumnarRows
+import hypercube.spark.codegen.ColumnPacker
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
+import org.apache.spark.sql.hypercube.PlanInternals
+import org.apache.spark.sql.vectorized.ColumnarBatch
+
+/** Has Spark compute an input. */
+private[spark] object InputScans {
+
+  /** Gives at least the rows that pass the hint. A columnar scan goes straight into columns, with no row between. */
+  def rows(
+      session: SparkSession,
+      base: LogicalPlan,
+      columns: Seq[Attribute],
+      hint: Option[Expression]): RDD[ColumnarRows] = {
+    val plan = PlanInternals.resume(session, Project(columns, hint.foldRight(base)(Filter))).executedPlan
+    val types = columns.map(_.dataType)
+    val scan = Some(plan).filter(_ => base.children.isEmpty).flatMap(columnarScan)
+    scan.map(found => (found, columns.map(column => found.output.indexWhere(_.exprId == column.exprId)))) match {
+      case Some((found, ordinals)) if !ordinals.contains(-1) =>
+        found.executeColumnar().mapPartitions { batches =>
+          ColumnPacker
+            .ofBatches(batches.map(all => new ColumnarBatch(ordinals.map(all.column).toArray, all.numRows)), types)
+        }
+      case _ => plan.execute().mapPartitions(ColumnPacker.ofRows(_, types))
+    }
+  }
+
+  /** The rows that a table says it has. */
+  def statedRows(plan: LogicalPlan): Option[Long] = plan match {
+    case table: DataSourceV2Relation => Option(table.table.properties.get("hypercube.rows")).map(_.toLong)
+    case _ => None
+  }
+
+  private def columnarScan(plan: SparkPlan): Option[SparkPlan] = plan match {
+    case _: WholeStageCodegenExec | _: InputAdapter | _: ProjectExec | _: FilterExec | _: ColumnarToRowExec =>
+      columnarScan(plan.children.head)
+    case leaf => Some(leaf).filter(_.children.isEmpty).filter(_.supportsColumnar)
+  }
+}

@@ -1,0 +1,23 @@
+package hypercube.spark.driver
+
+/** Whoever follows a query. */
+trait QueryListener {
+
+  /** Charges the query for a round of its own. */
+  def follow(round: JoinProgress): Unit
+
+  /** Charges the query for a round that another has run. */
+  def borrow(round: JoinProgress): Unit
+
+  /** Takes back a round that has moved no row for the query. */
+  def forget(round: JoinProgress): Unit
+
+  /** Tells of the estimate so far, and may throw to refuse the query. */
+  def announce(): Unit
+
+  /** Marks a wait for other queries, as for memory or a turn, so that a watchdog can tell when all of them wait. */
+  def heldBack(waiting: => Unit): Unit
+
+  /** Counts rows that moved outside the cube. */
+  def moved(otherRows: Long): Unit
+}

@@ -1,0 +1,32 @@
+package hypercube.spark.driver
+
+import java.util.concurrent.ConcurrentHashMap
+
+import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+
+import org.apache.spark.sql.hypercube.SparkSchedulerState
+
+/** Executors that are alive and crawl. For a while, the splits that they held are scanned elsewhere. */
+private final class SlowExecutorTracker(scheduler: SparkSchedulerState) {
+  private val shunned = new ConcurrentHashMap[String, Deadline]().asScala
+
+  def add(executor: String): Unit = shunned(executor) = SlowExecutorTracker.Shunned.fromNow
+
+  def has(executor: String): Boolean = shunned.get(executor).exists(_.hasTimeLeft())
+
+  def nonEmpty: Boolean = shunned.filterInPlace((_, until) => until.hasTimeLeft()).nonEmpty
+
+  /** The other executors, or all if there are no others, as [[SparkSchedulerState.locations]] gives them. */
+  def others: Map[String, (String, String)] = {
+    val all = scheduler.locations
+    Some(all.filterNot(executor => has(executor._1))).filter(_.nonEmpty).getOrElse(all)
+  }
+}
+
+private object SlowExecutorTracker {
+  private val Shunned = 1.minute
+
+  /** How long an executor may take over a pass that three quarters of them have finished in `usual`. */
+  def patience(usual: FiniteDuration): FiniteDuration = usual * 4 + 10.seconds
+}

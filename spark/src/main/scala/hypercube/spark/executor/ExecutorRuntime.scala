@@ -1,0 +1,145 @@
+package hypercube.spark.executor
+
+import java.util.concurrent.{ConcurrentHashMap, Executors, ThreadFactory}
+import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
+
+import scala.concurrent.{ExecutionContext, Future}
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.shuffle.MemoryBudget
+import hypercube.core.tile.ColumnarRows
+import org.apache.spark.SparkEnv
+import org.apache.spark.sql.hypercube.{ExecutorStorage, RpcEndpoints, ShuffleFiles}
+
+/** All that the engine keeps on one executor. It comes into being with the first task that needs it. */
+final class ExecutorRuntime private (private val env: SparkEnv) {
+  private[executor] val storage = new ExecutorStorage(env)
+  private[executor] val files = new ShuffleFiles(env)
+  private[executor] val serials = new AtomicLong
+  private val passes = new AtomicInteger
+  private val cache = new SplitCache(storage)
+  private val rounds = new ConcurrentHashMap[Int, ExecutorJoinState]().asScala
+  private val loader = Thread.currentThread.getContextClassLoader
+  private[executor] val cores = env.conf.getInt("spark.executor.cores", Runtime.getRuntime.availableProcessors)
+  private val passThreads = ExecutionContext.fromExecutorService(Executors.newFixedThreadPool(cores, daemons("pass")))
+
+  /** For what only waits, such as connecting. */
+  private[executor] val waitingThreads =
+    ExecutionContext.fromExecutorService(Executors.newCachedThreadPool(daemons("fetch")))
+
+  private val post = new RpcEndpoints.Executor(env, order => obey(MessageSerializer.read[ExecutorCommand](order)))
+
+  private val managed = new MemoryBudget {
+    override def tryReserve(bytes: Long): Boolean = storage.tryReserve(bytes)
+    override def release(bytes: Long): Unit = storage.release(bytes)
+  }
+
+  /** Cells take storage memory, since their tasks share it. They leave some for the tasks' own sorts and aggregates. */
+  private[executor] val memory: MemoryBudget = managed.capped(ExecutorRuntime.cellBytes(ExecutorStorage.poolBytes(env)))
+
+  private[executor] val buffers = new ShuffleBuffers(managed.capped(ExecutorStorage.poolBytes(env) / 8), cores)
+
+  /** Runs an errand over one split, in a task that can scan it. */
+  def run(errand: ScanTaskDescriptor, split: Int, scan: Iterator[ColumnarRows]): PassResult = {
+    val reader = new ChunkReader(errand, round(errand.round), cache)
+    val chunks = reader.cached(split).getOrElse(reader.scanned(split, scan))
+    val result = errand.pass.run(errand, round(errand.round), Iterator(split -> chunks))
+    PassResult(env.executorId, Array(split), reader.isKept(split), Some(result))
+  }
+
+  /** Keeps a split of a table for all queries, and returns this executor's name and the split's rows. */
+  def keep(family: Int, split: Int, scan: Iterator[ColumnarRows]): (String, Long) =
+    (env.executorId, cache.through(family, split, scan).map(_.size.toLong).sum)
+
+  /**
+   * A pass holds up its query on every machine, and a join only on this one. So while there are passes for every
+   * core, a join rests, though never for so long that it would seem to have stopped.
+   */
+  private[executor] def giveWay(): Unit = {
+    var rests = 0
+    while (passes.get >= cores && rests < ExecutorRuntime.MostRests) {
+      Thread.sleep(ExecutorRuntime.RestMillis)
+      rests += 1
+    }
+  }
+
+  private[executor] def round(id: Int): ExecutorJoinState = rounds.getOrElseUpdate(id, new ExecutorJoinState(id, this))
+
+  private[executor] def ask[T](round: Int, request: DriverRequest): T =
+    MessageSerializer.read[Any](post.ask(MessageSerializer.write((round, request)))) match {
+      case FailureReply(cause) => throw MessageSerializer.read[Throwable](cause)
+      case answer => answer.asInstanceOf[T]
+    }
+
+  /** Rounds are looked up as their orders arrive, so that a pass which is still queued cannot outlive a drop. */
+  private def obey(order: ExecutorCommand): Future[Array[Byte]] = order match {
+    case ExecutorCommand.RunPass(id, errand, splits) =>
+      passes.incrementAndGet()
+      runCached(round(id), errand, splits).andThen(_ => passes.decrementAndGet())(ExecutionContext.parasitic)
+    case ExecutorCommand.Evict(families) =>
+      Future { families.foreach(cache.evict); Array.emptyByteArray }(waitingThreads)
+    case ExecutorCommand.Drop(id) =>
+      val dropped = rounds.remove(id)
+      Future { dropped.foreach(_.drop()); Array.emptyByteArray }(waitingThreads)
+    case ExecutorCommand.MeasureDisk => Future(MessageSerializer.write(storage.freeSpace))(waitingThreads)
+  }
+
+  /** Rows that are already in memory need no task, whose launch would cost more than most passes do. */
+  private def runCached(site: ExecutorJoinState, errandBytes: Array[Byte], splits: Array[Int]): Future[Array[Byte]] = {
+    implicit val threads: ExecutionContext = passThreads
+    ExecutorRuntime
+      .surely(MessageSerializer.read[ScanTaskDescriptor](errandBytes))
+      .flatMap { errand =>
+        val groups = splits.sorted.zipWithIndex.groupMap(_._2 % cores)(_._1).values.toSeq
+        Future
+          .traverse(groups) { group =>
+            ExecutorRuntime.surely {
+              val reader = new ChunkReader(errand, site, cache)
+              // Each split is looked up as its turn comes, since one that is in hand cannot be freed by eviction.
+              val read = Array.newBuilder[Int]
+              val found = group.iterator.flatMap(split => reader.cached(split).map(split -> _)).tapEach(read += _._1)
+              val result = errand.underSettings(Option.when(found.hasNext)(errand.pass.run(errand, site, found)))
+              (read.result(), result)
+            }
+          }
+          .flatMap { parts =>
+            ExecutorRuntime.surely {
+              val result = errand.pass.mergeAll(parts.flatMap(_._2))
+              MessageSerializer.write(PassResult(env.executorId, parts.flatMap(_._1).toArray, kept = true, result))
+            }(ExecutionContext.parasitic)
+          }(ExecutionContext.parasitic)
+      }(ExecutionContext.parasitic)
+  }
+
+  private def daemons(name: String): ThreadFactory = { work =>
+    val thread = new Thread(work, s"hypercube-$name")
+    thread.setDaemon(true)
+    thread.setContextClassLoader(loader)
+    thread
+  }
+
+  private def close(): Unit = Seq(passThreads, waitingThreads).foreach(_.shutdownNow())
+}
+
+object ExecutorRuntime {
+  private val RestMillis = 4L
+  private val MostRests = 10
+  private var current: Option[ExecutorRuntime] = None
+
+  def here: ExecutorRuntime = synchronized {
+    if (!current.exists(_.env eq SparkEnv.get)) {
+      current.foreach(_.close())
+      current = Some(new ExecutorRuntime(SparkEnv.get))
+    }
+    current.get
+  }
+
+  /** A future that also completes when memory runs out, so that the driver does not wait for it for ever. */
+  private def surely[T](work: => T)(implicit threads: ExecutionContext): Future[T] = Future {
+    try work
+    catch { case fatal: Error => throw new IllegalStateException(fatal) }
+  }
+
+  /** How much of an executor's managed memory its cells may hold. */
+  def cellBytes(poolBytes: Long): Long = poolBytes / 4 * 3
+}

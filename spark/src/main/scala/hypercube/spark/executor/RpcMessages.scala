@@ -1,0 +1,82 @@
+package hypercube.spark.executor
+
+import java.io.{ByteArrayInputStream, ByteArrayOutputStream, ObjectInputStream, ObjectOutputStream, ObjectStreamClass}
+import java.util.BitSet
+
+import scala.util.Using
+
+import hypercube.core.schedule.TaskAttempt
+import org.apache.spark.sql.hypercube.ShuffleServer
+
+/** What a mapper wrote for some splits. A cell takes all of it or none. */
+final case class MapOutput(id: String, splits: Array[Int], server: ShuffleServer, segments: Array[Long], bytes: Long)
+
+/** What an executor asks of a round's driver. */
+sealed trait DriverRequest extends Serializable
+
+object DriverRequest {
+
+  /** Answered by the placement. `fetchMillis` is how long the attempt's last slice waited for its tiles. */
+  final case class NextSlice(attempt: TaskAttempt, stage: Int, held: Array[Int], fetchMillis: Long)
+      extends DriverRequest
+  final case class Failed(attempt: TaskAttempt, cause: Option[Array[Byte]]) extends DriverRequest
+  final case class StoppedEarly(attempt: TaskAttempt) extends DriverRequest
+
+  /** Answered with the serialised failure to throw, if the rows cannot be afforded. */
+  final case class Refetch(executor: String, rows: Long, bytes: Long) extends DriverRequest
+
+  /**
+   * Answered with [[MapOutputLocations]].
+   *
+   * @param lost outputs that could not be read, and why
+   * @param wanted splits that the task is willing to map again
+   */
+  final case class Locate(task: Long, version: Int, lost: Map[String, String], wanted: BitSet) extends DriverRequest
+  final case class Remapped(mapped: MapPassResult) extends DriverRequest
+}
+
+/** @param outputs all that there are, unless the version is the one asked with */
+final case class MapOutputLocations(version: Int, outputs: Option[Array[MapOutput]], remap: Option[RemapCommand])
+
+/** An order to map a split again, with the serialised partition of the scan and [[ScanTaskDescriptor]]. */
+final case class RemapCommand(split: Int, partition: Array[Byte], errand: Array[Byte])
+
+/** An answer that tells the task to throw. */
+final case class FailureReply(cause: Array[Byte])
+
+/** What the driver asks of an executor. */
+sealed trait ExecutorCommand extends Serializable
+
+object ExecutorCommand {
+
+  /** Runs a serialised [[ScanTaskDescriptor]] over those of the splits that are in memory. Answered with [[PassResult]]. */
+  final case class RunPass(round: Int, errand: Array[Byte], splits: Array[Int]) extends ExecutorCommand
+  final case class Evict(families: Seq[Int]) extends ExecutorCommand
+
+  /** Stops the passes that were ordered before it, and deletes the round's files. */
+  final case class Drop(round: Int) extends ExecutorCommand
+
+  /** Answered with the executor's free scratch space. */
+  case object MeasureDisk extends ExecutorCommand
+}
+
+/** @param kept whether the executor has the splits in memory for the next pass */
+final case class PassResult(executor: String, splits: Array[Int], kept: Boolean, result: Option[AnyRef])
+
+/** Java serialisation that finds the classes of this jar, and those of the task's. */
+object MessageSerializer {
+  def write(value: Any): Array[Byte] = {
+    val bytes = new ByteArrayOutputStream
+    Using.resource(new ObjectOutputStream(bytes))(_.writeObject(value))
+    bytes.toByteArray
+  }
+
+  def read[T](bytes: Array[Byte]): T = new ObjectInputStream(new ByteArrayInputStream(bytes)) {
+    override def resolveClass(described: ObjectStreamClass): Class[_] =
+      try super.resolveClass(described)
+      catch {
+        case _: ClassNotFoundException =>
+          Class.forName(described.getName, false, Thread.currentThread.getContextClassLoader)
+      }
+  }.readObject().asInstanceOf[T]
+}

@@ -1,0 +1,206 @@
+package hypercube.spark.executor
+
+import java.util.BitSet
+import java.util.concurrent.{LinkedBlockingQueue, Semaphore, ThreadLocalRandom, TimeUnit}
+
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.{Failure, Success, Try}
+
+import hypercube.core.shuffle.TileBuffer
+import hypercube.core.tile.{CorruptBlockException, TileBlock}
+import org.apache.spark.TaskContext
+import org.apache.spark.sql.hypercube.SparkSchedulerState
+
+/**
+ * Brings a lot's tiles from every mapper. All the tasks that need the lot share the work.
+ *
+ * What has arrived is kept whatever fails later. The splits of a lost output are mapped again by the tasks that are
+ * waiting for them, so a dead machine costs no survivor a second fetch, and Spark no second attempt at the stage.
+ */
+private final class TileFetcher(
+    val holding: TileBuffer,
+    site: ExecutorRuntime,
+    round: ExecutorJoinState,
+    splits: Int,
+    shareOfBytes: Double) {
+  private val arrived = new BitSet
+  private val underWay = new BitSet
+  private var verified = false
+  @volatile private var spoiled = false
+
+  /** Each executor begins with another mapper. */
+  private val rotation = ThreadLocalRandom.current.nextInt(1 << 20)
+
+  def isSpoiled: Boolean = spoiled
+
+  def await(task: TaskContext, remap: RemapCommand => Unit): Unit = while (!isComplete(task)) {
+    SparkSchedulerState.stopIfKilled(task)
+    if (!site.buffers.lend(fetchBatch(task, _))) awaitOutputs(task, remap)
+  }
+
+  /** False if there is nothing to fetch for now. */
+  private def fetchBatch(task: TaskContext, bufferBytes: Int): Boolean = {
+    val batch = takeBatch(bufferBytes)
+    if (batch.nonEmpty) {
+      try new Fetch(task, batch, bufferBytes).run()
+      finally
+        synchronized {
+          batch.flatMap(_.splits).foreach(underWay.clear(_))
+          notifyAll()
+        }
+      holding.consolidate()
+    }
+    batch.nonEmpty
+  }
+
+  private def awaitOutputs(task: TaskContext, remap: RemapCommand => Unit): Unit = {
+    if (missing.isEmpty) {
+      synchronized(if (!underWay.isEmpty) wait(TileFetcher.PollMillis))
+    } else {
+      val known = round.outputs
+      round.locate(task.taskAttemptId(), Map.empty, missing) match {
+        case Some(order) => remap(order)
+        case None => if (round.outputs eq known) Thread.sleep(TileFetcher.PollMillis)
+      }
+    }
+  }
+
+  private def isComplete(task: TaskContext): Boolean =
+    try
+      synchronized {
+        if (!verified && arrived.cardinality == splits) {
+          holding.verify()
+          verified = true
+        }
+        verified
+      }
+    catch {
+      case mismatch: CorruptBlockException =>
+        spoiled = true
+        round.locate(task.taskAttemptId(), round.outputs.map(_.id -> mismatch.getMessage).toMap, new BitSet)
+        throw mismatch
+    }
+
+  private def missing: BitSet = synchronized {
+    val missing = new BitSet
+    missing.set(0, splits)
+    missing.andNot(arrived)
+    missing.andNot(underWay)
+    missing
+  }
+
+  /** Outputs only ever break up into smaller ones, so one split of each tells whether it is needed. */
+  private def takeBatch(bufferBytes: Int): Seq[MapOutput] = synchronized {
+    val outputs = round.outputs
+    var bytes = 0.0
+    val batch = outputs.indices.iterator
+      .map(index => outputs((index + rotation) % outputs.length))
+      .filter(output => !arrived.get(output.splits(0)) && !underWay.get(output.splits(0)))
+      .takeWhile { output =>
+        val room = bytes < bufferBytes
+        // Local files are read by the caller, so threads had better take them one by one.
+        bytes += output.bytes * shareOfBytes * (if (output.server == round.server) 16 else 1)
+        room
+      }
+      .take(TileFetcher.BatchOutputs)
+      .toSeq
+    batch.flatMap(_.splits).foreach(underWay.set(_))
+    batch
+  }
+
+  private final class Fetch(task: TaskContext, batch: Seq[MapOutput], bufferBytes: Int) {
+    private final class Pending(val output: MapOutput) {
+      val blocks = new java.util.ArrayList[TileBlock]
+      var pieces: Int = output.segments.length * holding.manifest.runs.size
+      var bytes = 0L
+    }
+
+    private val pending = mutable.Map.from(batch.map(output => output.id -> new Pending(output)))
+    private val pieces = new LinkedBlockingQueue[(MapOutput, Try[Array[Byte]])]
+
+    /** By server, the pieces that have been taken off the queue. */
+    private val taken = batch.map(_.server -> new Semaphore(0)).toMap
+    @volatile private var over = false
+
+    def run(): Unit = try {
+      pending.values.filter(_.pieces == 0).toSeq.foreach(commit)
+      val (local, remote) = batch.filter(_.segments.nonEmpty).partition(_.server == round.server)
+      remote.groupBy(_.server).values.foreach(outputs => site.waitingThreads.execute(() => requestPaced(outputs)))
+      if (local.nonEmpty) request(segmentsOf(local))((receive _).tupled)
+      while (pending.nonEmpty) {
+        SparkSchedulerState.stopIfKilled(task)
+        Option(pieces.poll(TileFetcher.SilenceMillis, TimeUnit.MILLISECONDS)).fold(giveUpOnLost()) {
+          case (output, piece) =>
+            receive(output, piece)
+            taken(output.server).release()
+        }
+      }
+    } finally over = true
+
+    private def segmentsOf(outputs: Seq[MapOutput]): Seq[(Long, MapOutput)] =
+      outputs.flatMap(output => output.segments.map(_ -> output))
+
+    /** One output alone may be larger than memory, so its segments are asked for a few at a time. */
+    private def requestPaced(outputs: Seq[MapOutput]): Unit = {
+      val segments = segmentsOf(outputs)
+      val segmentBytes = 1 + outputs.map(_.bytes).sum * shareOfBytes / segments.size
+      for (some <- segments.grouped(math.max(1, (bufferBytes / segmentBytes).toInt)) if !over) {
+        request(some)(pieces.put)
+        val asked = some.size * holding.manifest.runs.size
+        while (!over && !taken(outputs.head.server).tryAcquire(asked, TileFetcher.PollMillis, TimeUnit.MILLISECONDS)) {}
+      }
+    }
+
+    private def request(segments: Seq[(Long, MapOutput)])(deliver: ((MapOutput, Try[Array[Byte]])) => Unit): Unit = {
+      val owner = segments.toMap
+      for (run <- holding.manifest.runs.asScala) {
+        site.files.read(segments.head._2.server, round.id, owner.keys.toSeq, run.from, run.to) { (segment, bytes) =>
+          deliver((owner(segment), bytes))
+        }
+      }
+    }
+
+    private def receive(output: MapOutput, piece: Try[Array[Byte]]): Unit = pending.get(output.id).foreach { open =>
+      SparkSchedulerState.stopIfKilled(task)
+      piece match {
+        case Failure(cause) => discard(open, Some(cause))
+        case Success(bytes) =>
+          open.bytes += bytes.length
+          try {
+            open.blocks.addAll(holding.receive(bytes))
+            open.pieces -= 1
+            if (open.pieces == 0) commit(open)
+          } catch { case damage: CorruptBlockException => discard(open, Some(damage)) }
+      }
+    }
+
+    private def commit(open: Pending): Unit = TileFetcher.this.synchronized {
+      pending -= open.output.id
+      holding.add(open.blocks)
+      open.output.splits.foreach(arrived.set(_))
+    }
+
+    /** A frozen mapper sends no error, so the driver is asked whether it is still worth waiting for. */
+    private def giveUpOnLost(): Unit = {
+      round.locate(task.taskAttemptId(), Map.empty, new BitSet)
+      val current = round.outputs.map(_.id).toSet
+      pending.values.filterNot(open => current(open.output.id)).toSeq.foreach(discard(_, None))
+    }
+
+    private def discard(open: Pending, cause: Option[Throwable]): Unit = {
+      pending -= open.output.id
+      cause.foreach(why => round.locate(task.taskAttemptId(), Map(open.output.id -> why.toString), new BitSet))
+      if (open.bytes > 0) {
+        val rows = math.ceil(open.bytes.toDouble * holding.manifest.rows / holding.manifest.bytes).toLong
+        site.ask[Any](round.id, DriverRequest.Refetch(round.server.executor, rows, open.bytes))
+      }
+    }
+  }
+}
+
+private object TileFetcher {
+  private val BatchOutputs = 128
+  private val PollMillis = 50L
+  private val SilenceMillis = 400L
+}

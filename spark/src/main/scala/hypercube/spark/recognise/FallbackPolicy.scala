@@ -1,0 +1,65 @@
+package hypercube.spark.recognise
+
+import hypercube.core.query.JoinQuery
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.{ExistenceJoin, InnerLike}
+import org.apache.spark.sql.catalyst.plans.logical.{HintInfo, Join, JoinHint, LogicalPlan}
+import org.apache.spark.sql.hypercube.PlanInternals
+
+/** Decides which joins are left to Spark, and says why. */
+object FallbackPolicy {
+  private val TooMany = s"one round joins at most ${JoinQuery.MAX_ATOMS} tables"
+  private val Dependent = "an input depends on the rest of the query, as in a correlated subquery or a recursion"
+
+  // Hints that ask for nothing. Spark's optimiser keeps a hint on its join, so they serve as marks.
+  private val FailedEarly = JoinHint(Some(HintInfo()), None)
+  private val NamesItsFile = JoinHint(None, Some(HintInfo()))
+
+  /** The same joins, of which Spark is to do the last. Each of that one's sides is a block of its own. */
+  def afterInputError(plan: LogicalPlan): LogicalPlan = plan match {
+    case join: Join => join.copy(hint = FailedEarly)
+    case _ => plan.mapChildren(afterInputError)
+  }
+
+  /** Leaves to Spark the joins below `input_file_name()` and its like, which ask the task what it is scanning. */
+  def belowFileReaders(plan: LogicalPlan): LogicalPlan = plan.transformDown {
+    case reader if reader.expressions.exists(_.exists(asksForItsFile)) =>
+      reader.transformDown { case join: Join if ofJoin(join).isEmpty => join.copy(hint = NamesItsFile) }
+  }
+
+  /** Why a join that Spark is about to plan is not in a round. The joins below it may have become blocks. */
+  def reason(join: Join): String = ofJoin(join).getOrElse {
+    val joins = FlattenedJoins.of(join)
+    val atoms = joins.inputs.size + join.collect { case cube: CubeJoin => cube.block.query.size }.sum
+    if (atoms > JoinQuery.MAX_ATOMS) TooMany else ofBlock(join, joins).getOrElse(Dependent)
+  }
+
+  def describe(join: Join): String = {
+    val kind = if (join.joinType.isInstanceOf[ExistenceJoin]) "EXISTENCE" else join.joinType.sql
+    s"$kind JOIN${join.condition.fold("")(on => s" ON ${on.sql}")}"
+  }
+
+  /** What keeps this join out of any block. */
+  private[recognise] def ofJoin(join: Join): Option[String] = PartialFunction.condOpt(join.hint) {
+    case _ if !join.joinType.isInstanceOf[InnerLike] => "only inner joins run in the cube"
+    case FailedEarly => "a key or a filter raised an error on a row that an earlier join may remove"
+    case NamesItsFile => "the query asks which file a row came from, and a cell does not know"
+    case JoinHint(left, right) if (left ++ right).exists(_.strategy.nonEmpty) => "a hint asks for one of Spark's joins"
+    case _ if join.isStreaming => "it joins a stream"
+  }
+
+  /** What keeps these joins from being one block. */
+  private[recognise] def ofBlock(root: LogicalPlan, joins: FlattenedJoins): Option[String] =
+    PartialFunction.condOpt(joins.inputs) {
+      case inputs if inputs.size > JoinQuery.MAX_ATOMS => TooMany
+      case inputs if inputs.exists(PlanInternals.isObserved) => "an input is observed, and its metrics would be lost"
+      case inputs if PlanInternals.readsOuterRows(root) || !inputs.forall(PlanInternals.isSelfContained) => Dependent
+      case inputs if inputs.map(_.outputSet.size).sum > AttributeSet(inputs.flatMap(_.output)).size =>
+        "Spark has given two inputs the same columns"
+    }
+
+  private def asksForItsFile(expression: Expression): Boolean = expression match {
+    case _: InputFileName | _: InputFileBlockStart | _: InputFileBlockLength => true
+    case _ => false
+  }
+}

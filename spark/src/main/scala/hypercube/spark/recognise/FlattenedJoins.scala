@@ -1,0 +1,166 @@
+package hypercube.spark.recognise
+
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.types.DateType
+
+/**
+ * A tree of inner joins laid flat.
+ *
+ * @param conditions over the inputs' columns
+ * @param afterwards conditions that a cell cannot evaluate, as they were written
+ * @param aliases the columns that are computed between the joins, in terms of the inputs'
+ * @param alternatives groups of conditions, of which a tuple that is wanted meets at least one. They are never tested,
+ *   and serve only for the bounds that a whole group implies
+ */
+final case class FlattenedJoins(
+    inputs: Seq[LogicalPlan],
+    conditions: Seq[Expression],
+    afterwards: Seq[Expression],
+    aliases: Map[ExprId, Expression],
+    alternatives: Seq[Seq[Expression]] = Nil) {
+
+  def expand(expression: Expression): Expression = FlattenedJoins.substitute(expression, aliases)
+
+  private def where(condition: Expression): FlattenedJoins =
+    FlattenedJoins.conjuncts(condition).foldLeft(this)(_.and(_))
+
+  /**
+   * A condition that can fail may rely on an earlier one as its guard. If that one is tested afterwards, so is this, and
+   * the cells use only its bounds. A key they cannot do without.
+   */
+  private def and(condition: Expression): FlattenedJoins = {
+    lazy val parts = FlattenedJoins.conjuncts(expand(condition))
+    if (!FlattenedJoins.isPlain(condition)) copy(afterwards = afterwards :+ condition)
+    else if (afterwards.isEmpty || parts.forall(part => FlattenedJoins.cannotFail(part) || isKey(part))) {
+      copy(conditions = conditions ++ parts)
+    } else copy(afterwards = afterwards :+ condition, alternatives = alternatives ++ parts.map(Seq(_)))
+  }
+
+  private def isKey(condition: Expression): Boolean = condition match {
+    case Equality(left, right) => readsOneInput(left) && readsOneInput(right)
+    case _ => false
+  }
+
+  private def readsOneInput(value: Expression): Boolean =
+    value.references.nonEmpty && inputs.exists(input => value.references.subsetOf(input.outputSet))
+}
+
+object FlattenedJoins extends PredicateHelper {
+  private val MostInlinedNodes = 1000
+
+  /** The block at `root`, if there is one that a round can run. */
+  def blockAt(root: LogicalPlan): Option[FlattenedJoins] =
+    Option.when(startAt(root))(of(root)).filter(FallbackPolicy.ofBlock(root, _).isEmpty)
+
+  /** Whether the plan is an inner join, or only filters and projections away from one. */
+  private[recognise] def startAt(plan: LogicalPlan): Boolean = plan match {
+    case join: Join => FallbackPolicy.ofJoin(join).isEmpty
+    case Filter(condition, child) => condition.deterministic && startAt(child)
+    case project @ Project(columns, child) => columns.forall(isPlain) && startAt(child) && isCheapToInline(project)
+    case _ => false
+  }
+
+  private[recognise] def of(plan: LogicalPlan): FlattenedJoins = plan match {
+    case _ if !startAt(plan) => FlattenedJoins(Seq(plan), Nil, Nil, Map.empty)
+    case Join(left, right, _, condition, _) =>
+      val (l, r) = (of(left), of(right))
+      val both = FlattenedJoins(
+        l.inputs ++ r.inputs,
+        l.conditions ++ r.conditions,
+        l.afterwards ++ r.afterwards,
+        l.aliases ++ r.aliases,
+        l.alternatives ++ r.alternatives)
+      condition.foldLeft(both)(_.where(_))
+    case Filter(condition, child) => of(child).where(condition)
+    case _ =>
+      val below = of(plan.children.head)
+      below.copy(aliases = below.aliases ++ defined(plan.expressions, below.aliases))
+  }
+
+  /**
+   * The same joins, with every column of their inputs in the output. A condition that might decide otherwise a second
+   * time is left out, since it is among those that are tested afterwards.
+   */
+  def withEveryColumn(plan: LogicalPlan): LogicalPlan = {
+    def repeatable(condition: Expression) =
+      conjuncts(condition).filter(part => Repeatability.isRepeatable(Filter(part, OneRowRelation()))).reduceOption(And)
+    if (!startAt(plan)) plan
+    else
+      plan.mapChildren(withEveryColumn) match {
+        case Project(columns, child) => Project((columns ++ child.output).distinctBy(_.exprId), child)
+        case Filter(condition, child) => repeatable(condition).foldRight(child)(Filter)
+        case join: Join => join.copy(condition = join.condition.flatMap(repeatable))
+      }
+  }
+
+  /**
+   * Has each side of an inner join compute those of its keys that a cell cannot, as with a subquery or a Python UDF.
+   * Tested after the round, such an equality would leave the join a Cartesian product.
+   */
+  def withKeysComputedBelow(plan: LogicalPlan): LogicalPlan = plan.transformUp {
+    case join @ Join(left, right, _, Some(condition), _) if startAt(join) && !isPlain(condition) =>
+      def side(value: Expression) = join.children.indexWhere(value.references subsetOf _.outputSet)
+      val keys = conjuncts(condition).flatMap {
+        case Equality(x, y) if x.references.nonEmpty && y.references.nonEmpty && Set(side(x), side(y)) == Set(0, 1) =>
+          Seq(x, y).filterNot(isPlain).map(Alias(_, "key")())
+        case _ => Nil
+      }
+      val computed = condition.transformDown { case value => keys.find(_.child eq value).fold(value)(_.toAttribute) }
+      val sides = Seq(left, right).zipWithIndex.map { case (rows, index) =>
+        Some(keys.filter(side(_) == index)).filter(_.nonEmpty).fold(rows)(own => Project(rows.output ++ own, rows))
+      }
+      if (keys.isEmpty) join else Project(join.output, join.copy(condition = Some(computed)).withNewChildren(sides))
+  }
+
+  /** The most blocks that must run one after another to compute the plan. */
+  def rounds(plan: LogicalPlan): Int = plan match {
+    case cube: CubeJoin => cube.block.round
+    case Materialized(_, shared) => rounds(shared.plan)
+    case _ if startAt(plan) => 1 + of(plan).inputs.map(rounds).max
+    case _ => (plan.children ++ plan.subqueries).map(rounds).maxOption.getOrElse(0)
+  }
+
+  /** Whether any executor can evaluate it on a row alone, any number of times. */
+  private[recognise] def isPlain(expression: Expression): Boolean =
+    expression.deterministic && !expression.exists {
+      case _: Attribute | _: Alias => false
+      case _: PlanExpression[_] | _: Unevaluable => true
+      case _ => false
+    }
+
+  /** Each projection that uses a computed column twice doubles its expression, so a deep stack cannot be laid flat. */
+  private[recognise] def isCheapToInline(project: Project): Boolean = {
+    def inlinedNodes(plan: LogicalPlan): Map[ExprId, Int] = plan match {
+      case _: Project | _: Filter | _: Join =>
+        val below = plan.children.flatMap(inlinedNodes).toMap
+        below ++ plan.expressions.collect { case alias: Alias =>
+          val nodes = alias.collect {
+            case column: Attribute => below.getOrElse(column.exprId, 1)
+            case _ => 1
+          }
+          alias.exprId -> nodes.sum.min(MostInlinedNodes)
+        }
+      case _ => Map.empty
+    }
+    lazy val nodes = inlinedNodes(project)
+    project.projectList.forall(column =>
+      column.isInstanceOf[Attribute] || nodes.get(column.exprId).forall(_ < MostInlinedNodes))
+  }
+
+  /** Whether it raises no error on any row, and so needs no other condition before it. */
+  private[recognise] def cannotFail(expression: Expression): Boolean = !expression.exists {
+    case _: Attribute | _: Literal | _: BinaryComparison | _: And | _: Or | _: Not | _: IsNull | _: IsNotNull => false
+    case _: In | _: InSet | _: StringPredicate | _: GetDateField => false
+    case cast: Cast => !Cast.canUpCast(cast.child.dataType, cast.dataType) || cast.child.dataType == DateType
+    case _ => true
+  }
+
+  private[recognise] def conjuncts(condition: Expression): Seq[Expression] = splitConjunctivePredicates(condition)
+
+  private[recognise] def defined(columns: Seq[Expression], below: Map[ExprId, Expression]): Map[ExprId, Expression] =
+    columns.collect { case alias: Alias => alias.exprId -> substitute(alias.child, below) }.toMap
+
+  private[recognise] def substitute(expression: Expression, definitions: Map[ExprId, Expression]): Expression =
+    expression.transformUp { case attribute: Attribute => definitions.getOrElse(attribute.exprId, attribute) }
+}

@@ -1,0 +1,140 @@
+package hypercube.spark.recognise
+
+import java.time.ZoneId
+
+import hypercube.spark.codegen.WordTypes
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.util.DateTimeUtils
+import org.apache.spark.sql.types._
+import org.apache.spark.unsafe.types.CalendarInterval
+
+/** A coefficient on a column's word, give or take `error` times the word's size. */
+private final case class LinearTerm(coefficient: Double, error: Double)
+
+/**
+ * A sum of multiples of columns, and how far Spark's value of the expression can be from it through rounding, time
+ * zones and the lengths of months. Whatever can wrap around has no such form.
+ */
+private final case class LinearForm(terms: Map[Attribute, LinearTerm], constant: Double, error: Double) {
+  def +(other: LinearForm): LinearForm = {
+    val sums = (terms.toSeq ++ other.terms).groupMapReduce(_._1)(_._2) { (left, right) =>
+      LinearTerm(left.coefficient + right.coefficient, left.error + right.error)
+    }
+    LinearForm(sums, constant + other.constant, error + other.error)
+  }
+
+  def -(other: LinearForm): LinearForm = this + other * -1
+
+  def *(factor: Double): LinearForm = LinearForm(
+    terms.transform((_, term) => LinearTerm(term.coefficient * factor, term.error * factor.abs)),
+    constant * factor,
+    error * factor.abs)
+
+  def blurred(relative: Double, absolute: Double): LinearForm = LinearForm(
+    terms.transform((_, term) =>
+      LinearTerm(term.coefficient, term.error + relative * (term.coefficient.abs + term.error))),
+    constant,
+    error + relative * (constant.abs + error) + absolute
+  )
+
+  /** Allows for the rounding of a few operations on the form itself. */
+  def rounded: LinearForm = blurred(LinearForm.Rounding, 1e-300)
+
+  private def roundedTo(dataType: DataType): LinearForm = dataType match {
+    case FloatType => blurred(2e-7, 1e-37)
+    case decimal: DecimalType => blurred(LinearForm.Rounding, math.pow(10, -decimal.scale.toDouble))
+    case _ => rounded
+  }
+
+  /** Small enough that no value short of a wild one makes even a float overflow. */
+  private def isModest: Boolean =
+    constant.abs < 1e19 && terms.values.forall(term => term.coefficient.abs + term.error < 1e15)
+}
+
+private object LinearForm {
+  private val Rounding = 2e-15
+  private val Day = 86400e6
+  private val MonthDays = 30.436875
+
+  def number(value: Double): LinearForm = LinearForm(Map.empty, value, 0).blurred(Rounding, 0)
+
+  def of(expression: Expression): Option[LinearForm] =
+    form(expression).map(_.roundedTo(expression.dataType)).filter(_.isModest)
+
+  def constant(expression: Expression): Option[Double] = PartialFunction.condOpt(expression) {
+    case Literal(value: Decimal, _) => value.toDouble
+    case Literal(value: Number, dataType) if WordTypes.hold(dataType) => value.doubleValue
+  }
+
+  private def form(expression: Expression): Option[LinearForm] = expression match {
+    case column: Attribute if WordTypes.hold(column.dataType) && column.dataType != BooleanType =>
+      val unit = PartialFunction.condOpt(column.dataType) { case decimal: DecimalType => decimal.scale }
+      Some(LinearForm(Map(column -> LinearTerm(math.pow(10, -unit.getOrElse(0).toDouble), 0)), 0, 0))
+    case literal: Literal => constant(literal).map(number)
+    case Rounded(partial) => form(partial)
+    case cast: Cast => of(cast.child).flatMap(converted(cast, _))
+    case UnaryMinus(child, checked) if checked || cannotWrap(child.dataType) => of(child).map(_ * -1)
+    case sum: BinaryArithmetic if sum.evalMode != EvalMode.LEGACY || cannotWrap(sum.dataType) => arithmetic(sum)
+    case TimestampAddInterval(start, Literal(by: CalendarInterval, _), zone) =>
+      of(start).map(_ + months(by.months) * Day + number(by.days * Day + by.microseconds) + shift(start, zone))
+    case TimestampAddInterval(start, by, zone) => both(start, by)(_ + _ + shift(start, zone))
+    case TimestampAddYMInterval(start, Literal(by: Int, _), zone) =>
+      of(start).map(_ + months(by) * Day + shift(start, zone))
+    case DateAddYMInterval(start, Literal(by: Int, _)) => of(start).map(_ + months(by))
+    case AddMonths(start, Literal(by: Int, _)) => of(start).map(_ + months(by))
+    case DateAdd(start, by) if constant(by).exists(_.abs < 1e6) => both(start, by)(_ + _)
+    case DateSub(start, by) if constant(by).exists(_.abs < 1e6) => both(start, by)(_ - _)
+    case DateDiff(end, start) => both(end, start)(_ - _)
+    case SubtractDates(end, start, false) => both(end, start)((to, from) => (to - from) * Day)
+    case SubtractTimestamps(end, start, false, zone) => both(end, start)(_ - _ + shift(start, zone))
+    case UnixSeconds(time) => of(time).map(seconds)
+    case UnixMicros(time) => of(time)
+    case UnixTimestamp(time, _, zone, _)
+        if time.dataType == TimestampType || isTime(time.dataType) && zone.exists(isUtc) =>
+      of(time).map(seconds)
+    case _ => None
+  }
+
+  private def arithmetic(operation: BinaryArithmetic): Option[LinearForm] = operation match {
+    case Add(left, right, _) => both(left, right)(_ + _)
+    case Subtract(left, right, _) => both(left, right)(_ - _)
+    case Multiply(left, right, _) =>
+      constant(right).flatMap(by => of(left).map(_ * by)).orElse(constant(left).flatMap(by => of(right).map(_ * by)))
+    case Divide(left, right, _) => constant(right).filter(_ != 0).flatMap(by => of(left).map(_ * (1 / by)))
+    case _ => None
+  }
+
+  private def converted(cast: Cast, value: LinearForm): Option[LinearForm] = {
+    def zoned(time: LinearForm) = if (cast.timeZoneId.exists(isUtc)) time else time.blurred(0, Day)
+    PartialFunction.condOpt((cast.child.dataType, cast.dataType)) {
+      case (_: NumericType, to: NumericType) if cannotWrap(to) => value
+      case (from: NumericType, to: NumericType) if Cast.canUpCast(from, to) => value
+      case (_: NumericType, _: NumericType) if cast.evalMode != EvalMode.LEGACY => value.blurred(0, 1)
+      case (from, to) if isTime(from) && isTime(to) => zoned(value)
+      case (DateType, to) if isTime(to) => zoned(value * Day)
+      case (from, DateType) if isTime(from) => (zoned(value) * (1 / Day)).blurred(0, 1)
+      case (TimestampType, LongType | DoubleType) => seconds(value)
+      case (from: DayTimeIntervalType, to: DayTimeIntervalType) if to.endField >= from.endField => value
+    }
+  }
+
+  private def both(left: Expression, right: Expression)(
+      combine: (LinearForm, LinearForm) => LinearForm): Option[LinearForm] =
+    of(left).zip(of(right)).map(combine.tupled)
+
+  private def cannotWrap(dataType: DataType): Boolean =
+    WordTypes.areFloating(dataType) || dataType.isInstanceOf[DecimalType]
+
+  private def isTime(dataType: DataType): Boolean = dataType == TimestampType || dataType == TimestampNTZType
+
+  private def isUtc(zone: String): Boolean = DateTimeUtils.getZoneId(zone).normalized == ZoneId.of("Z")
+
+  private def seconds(micros: LinearForm): LinearForm = (micros * 1e-6).blurred(0, 1)
+
+  /** In days. */
+  private def months(count: Int): LinearForm = number(count * MonthDays).blurred(0, if (count == 0) 0 else 8)
+
+  /** Calendar arithmetic is done in local time, whose distance from UTC may differ at the two ends. */
+  private def shift(time: Expression, zone: Option[String]): LinearForm =
+    LinearForm(Map.empty, 0, if (time.dataType == TimestampNTZType || zone.exists(isUtc)) 0 else 2 * Day)
+}

@@ -1,0 +1,51 @@
+package hypercube.spark.recognise
+
+import org.apache.spark.sql.catalyst.expressions.{Attribute, ExprId, Expression, Literal}
+import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
+
+/**
+ * Tells when two expressions, or two plans, may stand for each other.
+ *
+ * Spark's `semanticEquals` and `sameResult` are too generous for that. They ignore the order of the terms of a sum or a
+ * conjunction, which decides how doubles round, whether integers overflow, and which condition guards which. So the
+ * operands must also come in the same order.
+ */
+private[spark] object PlanEquivalence {
+
+  /** Equal for expressions that compute the same from the same columns. */
+  def key(expression: Expression): Any = expression.canonicalized -> operands(expression, identity)
+
+  def holds(one: Expression, other: Expression): Boolean = key(one) == key(other)
+
+  /** Equal for plans that compute the same, but for any random values that they draw. */
+  def key(plan: LogicalPlan): Any = plan.canonicalized -> operands(plan)
+
+  def holds(one: LogicalPlan, other: LogicalPlan): Boolean =
+    (one eq other) || one.deterministic && key(one) == key(other)
+
+  /** Constants are taken as text, since Spark's 0.0 and -0.0 are equal. */
+  private def operands(expression: Expression, name: ExprId => Any): Seq[Any] = expression.collect {
+    case column: Attribute => name(column.exprId)
+    case constant: Literal => constant.toString
+    case operator => operator.nodeName -> operator.children.size
+  }
+
+  /**
+   * Each copy of a plan has columns of its own, so they are named by their place among what an operator reads. VALUES
+   * must be the very same rows, since Spark's equality of rows overlooks the sign of a zero.
+   */
+  private def operands(plan: LogicalPlan): Seq[Any] = plan.collectWithSubqueries {
+    case local: LocalRelation => new IdentityKey(local.data)
+    case node =>
+      val read = (node.children ++ node.subqueries :+ node).flatMap(_.output).map(_.exprId)
+      node.expressions.map(operands(_, read.indexOf(_)))
+  }
+
+  private final class IdentityKey(val value: AnyRef) {
+    override def hashCode: Int = System.identityHashCode(value)
+
+    override def equals(other: Any): Boolean = PartialFunction.cond(other) { case key: IdentityKey =>
+      key.value eq value
+    }
+  }
+}

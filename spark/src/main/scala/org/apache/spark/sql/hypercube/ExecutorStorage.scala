@@ -1,0 +1,60 @@
+package org.apache.spark.sql.hypercube
+
+import java.nio.file.{Files, Path}
+import java.util.UUID
+import java.util.concurrent.atomic.AtomicInteger
+
+import scala.util.Try
+
+import org.apache.spark.SparkEnv
+import org.apache.spark.memory.{MemoryMode, UnifiedMemoryManager}
+import org.apache.spark.storage.{RDDBlockId, StorageLevel, TempLocalBlockId}
+
+/** @param disk is equal for executors that write to the same one */
+final case class FreeSpace(executor: String, disk: String, bytes: Long)
+
+/** An executor's memory and scratch disk, as Spark manages them. */
+final class ExecutorStorage(env: SparkEnv) {
+  private val blocks = new AtomicInteger
+  private val reservations = TempLocalBlockId(UUID.randomUUID)
+
+  /** May evict cached blocks, and never waits. */
+  def tryReserve(bytes: Long): Boolean = env.memoryManager.acquireStorageMemory(reservations, bytes, MemoryMode.ON_HEAP)
+
+  def release(bytes: Long): Unit = env.memoryManager.releaseStorageMemory(bytes, MemoryMode.ON_HEAP)
+
+  def scratchFile(): Path = env.blockManager.diskBlockManager.createTempLocalBlock()._2.toPath
+
+  /** Spark spreads files evenly over its local folders, so the fullest of their disks sets the limit. */
+  def freeSpace: FreeSpace = {
+    val byDisk = env.blockManager.diskBlockManager.localDirs.groupBy(folder => diskOf(folder.toPath))
+    FreeSpace(env.executorId, byDisk.keys.min, byDisk.size * byDisk.values.map(_.head.getUsableSpace).min)
+  }
+
+  /**
+   * Keeps a value until memory is needed for something else. Values of one family do not evict each other. The driver
+   * is not told, so no other executor will ever fetch it.
+   */
+  def cache(family: Int, value: AnyRef): Option[Int] = Some(blocks.incrementAndGet()).filter { number =>
+    env.blockManager.putSingle[AnyRef](RDDBlockId(family, number), value, StorageLevel.MEMORY_ONLY, tellMaster = false)
+  }
+
+  def cached(family: Int, number: Int): Option[AnyRef] =
+    env.blockManager.memoryStore.getValues(RDDBlockId(family, number)).map(_.next().asInstanceOf[AnyRef])
+
+  def evict(family: Int, number: Int): Unit = if (cached(family, number).isDefined) {
+    env.blockManager.removeBlock(RDDBlockId(family, number), tellMaster = false)
+  }
+
+  /** Executors on one computer may have different addresses. Only Linux tells its own name without asking the network. */
+  private def diskOf(folder: Path): String =
+    Try(s"${Files.readString(Path.of("/proc/sys/kernel/hostname")).strip}:${Files.getAttribute(folder, "unix:dev")}")
+      .getOrElse(env.blockManager.blockManagerId.host)
+}
+
+object ExecutorStorage {
+  def poolBytes(env: SparkEnv): Long = env.memoryManager match {
+    case unified: UnifiedMemoryManager => unified.maxHeapMemory
+    case other => other.maxOnHeapStorageMemory
+  }
+}

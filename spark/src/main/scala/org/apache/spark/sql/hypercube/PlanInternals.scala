@@ -1,0 +1,63 @@
+package org.apache.spark.sql.hypercube
+
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Exists, OuterReference}
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.QueryExecution
+import org.apache.spark.sql.execution.columnar.InMemoryRelation
+
+object PlanInternals {
+
+  /** Hands a part of an analysed query back to Spark, to be optimised and planned by itself. */
+  def resume(session: SparkSession, part: LogicalPlan): QueryExecution = {
+    val aligned = withAlignedExists(part)
+    aligned.setAnalyzed()
+    new QueryExecution(session, aligned, refreshPhaseEnabled = false)
+  }
+
+  /**
+   * Spark keeps only those columns of an EXISTS that equal a column of its join condition in every detail. A first
+   * optimisation may change details such as the qualifier, and the second would then drop a column that is needed.
+   */
+  private def withAlignedExists(part: LogicalPlan): LogicalPlan =
+    part.transformAllExpressions { case exists: Exists =>
+      val current = AttributeMap(exists.plan.output.map(column => column -> column))
+      exists.copy(joinCond = exists.joinCond.map(_.transform { case column: Attribute =>
+        current.getOrElse(column, column)
+      }))
+    }
+
+  /** Whether the part belongs to a correlated subquery, and refers to the row that the subquery is run for. */
+  def readsOuterRows(part: LogicalPlan): Boolean =
+    part.exists(_.expressions.exists(_.exists(_.isInstanceOf[OuterReference])))
+
+  /**
+   * Spark renumbers each query's WITH definitions from 0, and takes a new number for an old one if a nested WITH meets
+   * both. A JVM's first queries could then read the wrong definition, so the old numbers start far above the new.
+   */
+  def avoidCteIdClashes(): Unit = CTERelationDef.curId.accumulateAndGet(1L << 32, math.max)
+
+  /** Whether Spark will read the whole of this part from its cache. */
+  def isCached(session: SparkSession, part: LogicalPlan): Boolean = {
+    val cache = session.sharedState.cacheManager
+    !cache.isEmpty && cache.useCachedData(part).isInstanceOf[InMemoryRelation]
+  }
+
+  /** Whether `Dataset.observe` collects metrics in the part. Spark looks for them only in the query's own plan. */
+  def isObserved(part: LogicalPlan): Boolean = part.exists(_.isInstanceOf[CollectMetrics])
+
+  /** Whether the part can be resumed: it has no tie to an outer row, a WITH, a recursion or an observer outside it. */
+  def isSelfContained(part: LogicalPlan): Boolean =
+    !readsOuterRows(part) && !isObserved(part) && !part.exists(_.isInstanceOf[DomainJoin]) && {
+      val nodes = part.collectWithSubqueries { case node => node }
+      val defined = nodes.collect {
+        case loop: UnionLoop => loop.id
+        case definition: CTERelationDef => definition.id
+      }
+      nodes.forall {
+        case reference: CTERelationRef => defined.contains(reference.cteId)
+        case step: UnionLoopRef => defined.contains(step.loopId)
+        case _ => true
+      }
+    }
+}

@@ -1,0 +1,102 @@
+package org.apache.spark.sql.hypercube
+
+import java.util.Properties
+import java.util.concurrent.{CompletableFuture, ThreadLocalRandom, TimeUnit}
+
+import scala.collection.mutable.ArrayBuffer
+
+import org.apache.spark.{SparkContext, TaskContext}
+import org.apache.spark.executor.CommitDeniedException
+import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.{ExecutorCacheTaskLocation, Pool, SchedulingMode, SparkListener, TaskSchedulerImpl}
+import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
+import org.apache.spark.util.Utils
+
+/** What Spark's scheduler knows at this moment. Listeners hear it later, and may miss it. */
+final class SparkSchedulerState(context: SparkContext) {
+  def executors: Set[String] = context.schedulerBackend match {
+    case cluster: CoarseGrainedSchedulerBackend => cluster.getExecutorIds().toSet
+    case _ => Set(SparkContext.DRIVER_IDENTIFIER)
+  }
+
+  def slots: Int = math.max(1, context.maxNumConcurrentTasks(context.resourceProfileManager.defaultResourceProfile))
+
+  def runningTasks: Int = context.taskScheduler match {
+    case scheduler: TaskSchedulerImpl => scheduler.synchronized(scheduler.taskIdToExecutorId.size)
+  }
+
+  def ended(tasks: Iterable[Long]): Set[Long] = context.taskScheduler match {
+    case scheduler: TaskSchedulerImpl =>
+      scheduler.synchronized(tasks.filterNot(scheduler.taskIdToExecutorId.contains).toSet)
+  }
+
+  /**
+   * Offers a stage no slot until just after one of its tasks has ended. Spark would otherwise give that task's slot
+   * straight back to the same stage, for ever, when it is another executor that the stage needs.
+   */
+  def holdBack(stage: Int, task: Long): Unit = {
+    val scheduler = context.taskScheduler
+    def release(pen: Pool, polls: Int): Unit = SparkSchedulerState.soon { () =>
+      if (polls > 0) release(pen, if (ended(Seq(task)).isEmpty) polls - 1 else 0)
+      else {
+        scheduler.synchronized {
+          pen.parent.removeSchedulable(pen)
+          pen.schedulableQueue.forEach(pen.parent.addSchedulable(_))
+        }
+        if (!context.isStopped) context.schedulerBackend.reviveOffers()
+      }
+    }
+    scheduler.synchronized {
+      for (tasks <- scheduler.rootPool.getSortedTaskSetQueue if tasks.stageId == stage) {
+        // In a pool that offers nothing, the stage still hears of lost executors.
+        val pen = new Pool(s"held back ${tasks.name}", SchedulingMode.FIFO, 0, 1) {
+          override def getSortedTaskSetQueue = ArrayBuffer.empty
+        }
+        tasks.parent.removeSchedulable(tasks)
+        tasks.parent.addSchedulable(pen)
+        pen.addSchedulable(tasks)
+        release(pen, SparkSchedulerState.MaxPolls)
+      }
+    }
+  }
+
+  /** Each executor's host, and the preferred location that names the executor. */
+  def locations: Map[String, (String, String)] = {
+    val alive = executors
+    context.env.blockManager.master.getMemoryStatus.keys.collect {
+      case id if alive(id.executorId) =>
+        id.executorId -> (id.host, ExecutorCacheTaskLocation(id.host, id.executorId).toString)
+    }.toMap
+  }
+
+  def preferredHosts(rdd: RDD[_], partition: Int): Seq[String] = context.getPreferredLocs(rdd, partition).map(_.host)
+
+  def newShuffleId(): Int = context.newShuffleId()
+
+  /** Deletes a shuffle's files and forgets its map outputs, so that a job which needs them computes them again. */
+  def removeShuffle(id: Int): Unit = if (!context.isStopped) {
+    context.shuffleDriverComponents.removeShuffle(id, true)
+    context.env.mapOutputTracker.unregisterShuffle(id)
+  }
+
+  /** A copy of this thread's. */
+  def localProperties: Properties = Utils.cloneProperties(context.getLocalProperties)
+
+  /** Gives the listener a queue of its own, so that no slow listener can make it miss events. */
+  def listenApart(listener: SparkListener): Unit = context.listenerBus.addToQueue(listener, "hypercube")
+}
+
+object SparkSchedulerState {
+  private val MaxPolls = 20
+
+  private def soon(work: Runnable): Unit =
+    CompletableFuture
+      .delayedExecutor(ThreadLocalRandom.current.nextLong(5, 15), TimeUnit.MILLISECONDS, _.run())
+      .execute(work)
+
+  /** Ends a task so that Spark runs it again, and does not count a failure. */
+  def decline(task: TaskContext): Nothing =
+    throw new CommitDeniedException("The work is on another executor", task.stageId(), task.partitionId(), 0)
+
+  def stopIfKilled(task: TaskContext): Unit = task.killTaskIfInterrupted()
+}

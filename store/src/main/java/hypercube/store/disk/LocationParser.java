@@ -1,0 +1,70 @@
+package hypercube.store.disk;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.IOException;
+import java.net.URI;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.UnsupportedFileSystemException;
+
+/** Reads the paths and URLs that users give. One that cannot be used as it is meant is refused with BAD_OPTION. */
+public final class LocationParser {
+    private static final Pattern URL = Pattern.compile("[a-zA-Z][a-zA-Z0-9+.-]*:/");
+
+    private LocationParser() {}
+
+    public static boolean isUrl(String location) {
+        return URL.matcher(location).lookingAt();
+    }
+
+    /** A path on this machine. Java by itself would take {@code s3a://bucket} for a folder named {@code s3a:}. */
+    public static java.nio.file.Path local(String location) {
+        if (isUrl(location)) {
+            throw refusal("'%s' is a URL, but only a path on this machine can be used here.", location);
+        }
+        return java.nio.file.Path.of(location);
+    }
+
+    /** A place for a store or a result. Both are published by a rename, which object stores do not make atomic. */
+    public static Path writable(String location) {
+        Path path;
+        try {
+            path = new Path(location);
+        } catch (IllegalArgumentException malformed) {
+            throw refusal("'%s' is neither a path nor a URL.", location);
+        }
+        URI uri = path.toUri();
+        boolean local = uri.getScheme() == null || uri.getScheme().equals("file");
+        if (local && uri.getAuthority() != null) {
+            throw refusal("'%s' names a host. Write a local folder as file:///path, with three slashes.", location);
+        }
+        if (!local && !uri.getScheme().equals("hdfs")) {
+            throw refusal(
+                    "Cannot write to '%s'. Give a local folder or an hdfs:// URL, where a rename is known to be atomic.",
+                    location);
+        }
+        return path;
+    }
+
+    public static FileSystem fileSystemOf(Path path, Configuration hadoop) {
+        try {
+            return path.getFileSystem(hadoop);
+        } catch (IOException | RuntimeException failure) {
+            Throwable cause = ExceptionUtils.getRootCause(failure);
+            boolean missing =
+                    cause instanceof UnsupportedFileSystemException || cause instanceof ClassNotFoundException;
+            String why = missing
+                    ? "no file system is installed for " + path.toUri().getScheme() + " URLs"
+                    : cause.toString();
+            throw refusal("Cannot use '%s': %s.", path, why);
+        }
+    }
+
+    private static CodedException refusal(String format, Object... values) {
+        return new CodedException(ErrorCode.BAD_OPTION, format.formatted(values));
+    }
+}

@@ -1,0 +1,86 @@
+package hypercube.store.disk;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+
+/**
+ * The store's folder, on a local disk or on HDFS, with the few operations that durability rests on. Names are relative
+ * to the folder, and a missing file is a {@link FileNotFoundException}.
+ */
+public interface StoreDisk {
+    /** A file or folder, and when it last changed by the disk's own clock. */
+    record Entry(String name, Instant modified) {}
+
+    static StoreDisk at(String root, Configuration hadoop) {
+        Path path = LocationParser.writable(root);
+        return "hdfs".equals(path.toUri().getScheme())
+                ? new HdfsDisk(path, hadoop)
+                : new LocalDisk(java.nio.file.Path.of(path.toUri().getPath()));
+    }
+
+    Path root();
+
+    default Path path(String name) {
+        return new Path(root(), name);
+    }
+
+    boolean exists(String name) throws IOException;
+
+    byte[] read(String name) throws IOException;
+
+    /** The entries of a folder; none if it is missing. */
+    List<Entry> list(String folder) throws IOException;
+
+    /** For each file of a folder, the machines that can read its start without the network. */
+    Map<String, String[]> hosts(String folder) throws IOException;
+
+    /** Makes a folder and its parents, durably. */
+    void makeFolder(String folder) throws IOException;
+
+    /**
+     * Creates a file whose bytes are durable once it is closed, and whose name is once its folder is synced. Fails if
+     * the folder is missing, so deleting a folder fences off whoever writes there.
+     */
+    OutputStream create(String name) throws IOException;
+
+    default void write(String name, byte[] bytes) throws IOException {
+        try (OutputStream out = create(name)) {
+            out.write(bytes);
+        }
+    }
+
+    /** Creates an empty file, with its folder, or renews its time. */
+    void touch(String name) throws IOException;
+
+    /** Atomically gives a file a new name. Returns false, and changes nothing, if that name is taken. */
+    boolean renameIfAbsent(String from, String to) throws IOException;
+
+    /** Makes durable every name that could be seen in the folder before this call, whoever created it. */
+    void sync(String folder) throws IOException;
+
+    /**
+     * Makes sure that the reads after this call see all that was done before it, and that what this client saw before it
+     * is durable. A folder that nobody can change now needs neither.
+     */
+    void catchUp(String folder) throws IOException;
+
+    /** Deletes a file or a whole folder, if it is there. */
+    void delete(String name) throws IOException;
+
+    /** What to tell a user when this disk fails. */
+    default CodedException unavailable(IOException cause) {
+        return new CodedException(
+                ErrorCode.STORAGE_UNAVAILABLE,
+                "The store at %s cannot be used now: %s"
+                        .formatted(root(), cause.toString().lines().findFirst().orElse("")),
+                cause);
+    }
+}

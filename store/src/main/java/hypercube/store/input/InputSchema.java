@@ -1,0 +1,94 @@
+package hypercube.store.input;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import org.apache.spark.sql.Column;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.catalyst.util.QuotingUtils;
+import org.apache.spark.sql.functions;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.Metadata;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+
+/**
+ * A schema, and whose it is. Columns are matched by name, in any order and any case; their types must be the same,
+ * since a conversion could change a value.
+ *
+ * @param owner a file or a table, for messages
+ */
+public record InputSchema(String owner, StructType schema) {
+    public InputSchema {
+        if (schema.isEmpty()) {
+            throw new CodedException(ErrorCode.UNSUPPORTED_INPUT, owner + " has no columns.");
+        }
+        byName(owner, schema);
+    }
+
+    public void requireIn(InputSchema other) {
+        Map<String, StructField> expected = byName(owner, schema);
+        Map<String, StructField> found = byName(other.owner, other.schema);
+        expected.forEach((name, field) -> {
+            StructField theirs = found.remove(name);
+            if (theirs == null) {
+                throw mismatch(other, "it lacks the column " + field.name());
+            }
+            if (!DataType.equalsIgnoreNullability(field.dataType(), theirs.dataType())) {
+                throw mismatch(
+                        other,
+                        "its column %s is %s, not %s"
+                                .formatted(
+                                        field.name(),
+                                        theirs.dataType().sql(),
+                                        field.dataType().sql()));
+            }
+        });
+        for (StructField extra : found.values()) {
+            throw mismatch(other, "it has the extra column " + extra.name());
+        }
+    }
+
+    /** The type of the column of this name; a string if there is none. */
+    DataType typeOf(String name) {
+        StructField field = byName(owner, schema).get(key(name));
+        return field == null ? DataTypes.StringType : field.dataType();
+    }
+
+    /** Gives matching rows this order and spelling of their columns, and drops their writer's annotations. */
+    Dataset<Row> arrange(Dataset<Row> rows) {
+        return rows.select(Arrays.stream(schema.fieldNames())
+                .map(name -> named(name).as(name, Metadata.empty()))
+                .toArray(Column[]::new));
+    }
+
+    static String key(String name) {
+        return name.toLowerCase(Locale.ROOT);
+    }
+
+    static Column named(String name) {
+        return functions.col(QuotingUtils.quoteIdentifier(name));
+    }
+
+    private CodedException mismatch(InputSchema other, String difference) {
+        return new CodedException(
+                ErrorCode.SCHEMA_MISMATCH,
+                "The schema of %s differs from that of %s: %s.".formatted(other.owner, owner, difference));
+    }
+
+    private static Map<String, StructField> byName(String owner, StructType schema) {
+        Map<String, StructField> fields = new LinkedHashMap<>();
+        for (StructField field : schema.fields()) {
+            if (fields.put(key(field.name()), field) != null) {
+                throw new CodedException(
+                        ErrorCode.UNSUPPORTED_INPUT, "%s has two columns named %s.".formatted(owner, field.name()));
+            }
+        }
+        return fields;
+    }
+}

@@ -1,0 +1,54 @@
+package hypercube.store.input;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.FileNotFoundException;
+import java.io.InterruptedIOException;
+import java.net.SocketException;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.Optional;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.hadoop.hdfs.BlockMissingException;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.AccessControlException;
+import org.apache.spark.SparkThrowable;
+
+/** Tells a file that is bad from one that is only out of reach for now. */
+public final class ReadErrorClassifier {
+    private static final List<Class<? extends Exception>> PASSING = List.of(
+            SocketException.class,
+            InterruptedIOException.class,
+            UnknownHostException.class,
+            BlockMissingException.class,
+            RemoteException.class);
+
+    private ReadErrorClassifier() {}
+
+    /** The reason why a job failed, if it was that a task could not read a file. */
+    public static Optional<CodedException> in(Exception job) {
+        for (Throwable cause : ExceptionUtils.getThrowableList(job)) {
+            if (cause instanceof SparkThrowable spark
+                    && String.valueOf(spark.getCondition()).startsWith("FAILED_READ_FILE")) {
+                return Optional.of(file(spark.getMessageParameters().get("path"), cause));
+            }
+        }
+        return Optional.empty();
+    }
+
+    static CodedException file(Object path, Throwable failure) {
+        ErrorCode code = ErrorCode.CORRUPT_FILE;
+        if (ExceptionUtils.hasCause(failure, FileNotFoundException.class)
+                || ExceptionUtils.hasCause(failure, AccessControlException.class)) {
+            code = ErrorCode.FILE_NOT_FOUND;
+        } else if (PASSING.stream().anyMatch(type -> ExceptionUtils.indexOfType(failure, type) >= 0)) {
+            code = ErrorCode.STORAGE_UNAVAILABLE;
+        }
+        Throwable root = ExceptionUtils.getRootCause(failure);
+        String why = root.getMessage() == null ? root.toString() : root.getMessage();
+        return new CodedException(
+                code,
+                "Cannot read %s: %s".formatted(path, why.lines().findFirst().orElse("")),
+                failure);
+    }
+}

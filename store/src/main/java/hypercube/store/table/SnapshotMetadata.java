@@ -1,0 +1,171 @@
+package hypercube.store.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import hypercube.store.disk.StoreDisk;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import hypercube.store.version.Snapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.commons.collections4.map.LRUMap;
+import org.apache.hadoop.fs.Path;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.StructType;
+
+/**
+ * Writes and reads snapshots as Iceberg metadata. Each lists all of its files and has no ancestors, so it takes three
+ * reads however many appends led to it, and any version can expire without the others noticing.
+ */
+public final class SnapshotMetadata {
+    /** Iceberg has no TINYINT, SMALLINT or intervals, so the exact schema rides along. */
+    private static final String SPARK_SCHEMA = "hypercube.spark-schema";
+
+    private static final int CACHED_SNAPSHOTS = 256;
+    private static final int CACHED_FOLDERS = 4096;
+
+    private final StoreDisk disk;
+    private final FileIO io;
+    private final Map<Snapshot, SnapshotContents> contents =
+            Collections.synchronizedMap(new LRUMap<>(CACHED_SNAPSHOTS));
+    private final Map<String, Map<String, String[]>> hosts = Collections.synchronizedMap(new LRUMap<>(CACHED_FOLDERS));
+
+    public SnapshotMetadata(StoreDisk disk) {
+        this.disk = disk;
+        this.io = new DiskFileIO(disk);
+    }
+
+    public Snapshot write(String folder, SnapshotContents table) throws IOException {
+        Schema schema = IcebergSchema.of(table.schema());
+        UncataloguedTable head = new UncataloguedTable(
+                io,
+                TableMetadata.newTableMetadata(
+                        schema,
+                        PartitionSpec.unpartitioned(),
+                        disk.path(folder).toString(),
+                        Map.of(
+                                TableProperties.FORMAT_VERSION,
+                                "2",
+                                SPARK_SCHEMA,
+                                table.schema().json())));
+        BaseTable iceberg = new BaseTable(head, folder);
+        iceberg.updateProperties()
+                .set(
+                        TableProperties.DEFAULT_NAME_MAPPING,
+                        NameMappingParser.toJson(MappingUtil.create(iceberg.schema())))
+                .commit();
+        AppendFiles append = iceberg.newFastAppend();
+        table.files().forEach(file -> append.appendFile(dataFile(file, iceberg.schema())));
+        try {
+            append.commit();
+        } catch (UncheckedIOException failure) {
+            throw failure.getCause();
+        }
+        Snapshot snapshot = new Snapshot(folder + "/" + UUID.randomUUID() + ".metadata.json", table.rows());
+        disk.write(
+                snapshot.metadata(), TableMetadataParser.toJson(head.current()).getBytes(UTF_8));
+        contents.put(snapshot, table);
+        return snapshot;
+    }
+
+    public SnapshotContents read(Snapshot snapshot) throws IOException {
+        SnapshotContents table = contents.get(snapshot);
+        if (table == null) {
+            table = read(snapshot, new HashSet<>());
+            contents.put(snapshot, table);
+        }
+        return table;
+    }
+
+    /** Every file that a snapshot needs, its metadata included. */
+    public Set<String> filesOf(Snapshot snapshot) throws IOException {
+        Set<String> names = new HashSet<>();
+        read(snapshot, names).files().forEach(file -> names.add(file.name()));
+        return names;
+    }
+
+    public Path pathOf(SnapshotContents.File file) {
+        return disk.path(file.name());
+    }
+
+    /** Where the file was when this process first asked. It is only a hint, so it may be stale. */
+    public String[] hostsOf(SnapshotContents.File file) throws IOException {
+        Path path = new Path(file.name());
+        String folder = path.getParent().toString();
+        Map<String, String[]> inFolder = hosts.get(folder);
+        if (inFolder == null) {
+            inFolder = disk.hosts(folder);
+            hosts.put(folder, inFolder);
+        }
+        return inFolder.getOrDefault(path.getName(), new String[0]);
+    }
+
+    private SnapshotContents read(Snapshot snapshot, Set<String> metadataFiles) throws IOException {
+        try {
+            TableMetadata metadata = TableMetadataParser.fromJson(new String(disk.read(snapshot.metadata()), UTF_8));
+            metadataFiles.add(snapshot.metadata());
+            metadataFiles.add(DiskFileIO.nameOf(metadata.currentSnapshot().manifestListLocation()));
+            List<SnapshotContents.File> files = new ArrayList<>();
+            for (ManifestFile manifest : metadata.currentSnapshot().dataManifests(io)) {
+                metadataFiles.add(DiskFileIO.nameOf(manifest.path()));
+                try (var entries = ManifestFiles.read(manifest, io, metadata.specsById())) {
+                    entries.forEach(entry -> files.add(file(entry, metadata.schema())));
+                }
+            }
+            SnapshotContents table =
+                    new SnapshotContents((StructType) DataType.fromJson(metadata.property(SPARK_SCHEMA, "")), files);
+            if (table.rows() != snapshot.rows()) {
+                throw new IllegalStateException("it lists %d rows, not %d".formatted(table.rows(), snapshot.rows()));
+            }
+            return table;
+        } catch (UncheckedIOException failure) {
+            throw failure.getCause();
+        } catch (RuntimeException damage) {
+            throw new CodedException(
+                    ErrorCode.CORRUPT_STORE,
+                    "The snapshot %s is damaged: %s".formatted(disk.path(snapshot.metadata()), damage.getMessage()),
+                    damage);
+        }
+    }
+
+    private DataFile dataFile(SnapshotContents.File file, Schema schema) {
+        return DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath(pathOf(file).toString())
+                .withFormat(FileFormat.PARQUET)
+                .withMetrics(file.bounds().toIceberg(file.rows(), schema))
+                .withFileSizeInBytes(file.bytes())
+                .withSplitOffsets(file.rowGroups())
+                .build();
+    }
+
+    private static SnapshotContents.File file(DataFile entry, Schema schema) {
+        return new SnapshotContents.File(
+                DiskFileIO.nameOf(entry.location()),
+                entry.recordCount(),
+                entry.fileSizeInBytes(),
+                List.copyOf(entry.splitOffsets()),
+                ColumnBounds.of(entry, schema));
+    }
+}

@@ -1,0 +1,136 @@
+package hypercube.store.version;
+
+import hypercube.store.disk.StoreDisk;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A load under way. It writes its files to {@code data/ID}, and publishes by renaming a manifest out of {@code
+ * drafts/ID}. That second folder is its right to publish: once it is deleted, by the load or by anyone who takes the load
+ * for dead, the outcome is final. So a wrong guess about a slow load can fail it, but never lose what it acknowledged.
+ */
+public final class LoadTransaction implements AutoCloseable {
+    public static final String DATA = "data";
+    private static final String DRAFTS = "drafts";
+    private static final String LOADING = "loading-";
+    private static final Logger LOG = LoggerFactory.getLogger(LoadTransaction.class);
+
+    private final StoreDisk disk;
+    private final VersionHistory history;
+    private final String id = UUID.randomUUID().toString();
+    private final Leases.Lease lease;
+    private boolean mayBePublished;
+
+    public LoadTransaction(StoreDisk disk, VersionHistory history, Leases leases) throws IOException {
+        this.disk = disk;
+        this.history = history;
+        this.lease = leases.take(LOADING + id);
+        try {
+            for (String folder : List.of(VersionHistory.VERSIONS, DRAFTS + "/" + id, folder())) {
+                disk.makeFolder(folder);
+            }
+        } catch (IOException failure) {
+            lease.close();
+            throw failure;
+        }
+    }
+
+    /** The loads that have begun and not ended, alive or not. */
+    public static Set<String> open(StoreDisk disk) throws IOException {
+        Set<String> ids = new HashSet<>();
+        disk.list(DRAFTS).forEach(entry -> ids.add(entry.name()));
+        return ids;
+    }
+
+    /** Ends the loads whose leases have lapsed, and says whether there were any. */
+    public static boolean fenceDead(StoreDisk disk, Leases leases) throws IOException {
+        Set<String> dead = open(disk);
+        if (!dead.isEmpty()) {
+            Set<String> claimed = leases.subjects();
+            dead.removeIf(id -> claimed.contains(LOADING + id));
+        }
+        for (String id : dead) {
+            disk.delete(DRAFTS + "/" + id);
+        }
+        return !dead.isEmpty();
+    }
+
+    public String id() {
+        return id;
+    }
+
+    /** Where this load's files go. */
+    public String folder() {
+        return DATA + "/" + id;
+    }
+
+    /**
+     * Returns true once the version is durable, and false if another load took its number first. After an IOException it
+     * is certain that the version is not published and never will be.
+     */
+    public boolean publish(LoadVersion version) throws IOException {
+        String manifest = DRAFTS + "/" + id + "/" + version.number();
+        disk.sync(folder());
+        disk.write(manifest, VersionManifest.encode(version));
+        mayBePublished = true;
+        try {
+            if (disk.renameIfAbsent(manifest, VersionHistory.manifestOf(version.number()))) {
+                disk.sync(VersionHistory.VERSIONS);
+                return true;
+            }
+            // A retried rename can collide with its own first attempt.
+            return won(version.number());
+        } catch (IOException | RuntimeException failure) {
+            if (wonAfterAll(version.number(), failure)) {
+                return true;
+            }
+            throw failure;
+        }
+    }
+
+    /** A rename that reports failure may have happened, or may still. Fence it off, then look. */
+    private boolean wonAfterAll(long number, Exception failure) {
+        try {
+            disk.delete(DRAFTS + "/" + id);
+            return won(number);
+        } catch (IOException | RuntimeException stillFailing) {
+            failure.addSuppressed(stillFailing);
+            throw new CodedException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The store failed while version %d was being published (%s). Repeat the load with the same key."
+                            .formatted(
+                                    number,
+                                    failure.toString().lines().findFirst().orElse("")),
+                    failure);
+        }
+    }
+
+    private boolean won(long number) throws IOException {
+        mayBePublished =
+                history.latest() >= number && history.manifest(number).load().equals(id);
+        if (mayBePublished) {
+            disk.sync(VersionHistory.VERSIONS);
+        }
+        return mayBePublished;
+    }
+
+    /** Removes what is certainly not needed. Whatever stays is collected later. */
+    @Override
+    public void close() {
+        try (lease) {
+            if (!mayBePublished) {
+                disk.delete(folder());
+            }
+            disk.delete(DRAFTS + "/" + id);
+        } catch (IOException failure) {
+            LOG.warn("Cannot tidy up after the load {}", id, failure);
+        }
+    }
+}

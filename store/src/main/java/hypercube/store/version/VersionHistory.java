@@ -1,0 +1,123 @@
+package hypercube.store.version;
+
+import hypercube.store.disk.StoreDisk;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+
+/**
+ * The published versions: {@code versions/N} is the manifest of N, and {@code expired/N} says that its data may be
+ * gone. A manifest is never changed or deleted. So it can be cached for good, its key is remembered, and a load that
+ * slept through newer versions can never take the number of an expired one.
+ */
+public final class VersionHistory {
+    static final String VERSIONS = "versions";
+    private static final String EXPIRED = "expired";
+
+    private final StoreDisk disk;
+    private final Map<Long, LoadVersion> manifests = new ConcurrentHashMap<>();
+    private final AtomicLong newestSeen = new AtomicLong();
+
+    public VersionHistory(StoreDisk disk) {
+        this.disk = disk;
+    }
+
+    /** The latest version's number, or 0. Costs two calls to the disk unless a load was published since the last call. */
+    public long latest() throws IOException {
+        disk.catchUp(VERSIONS);
+        long seen = newestSeen.get();
+        long latest = seen > 0 ? seen : numbersIn(VERSIONS).stream().reduce(0L, Math::max);
+        while (disk.exists(manifestOf(latest + 1))) {
+            latest++;
+        }
+        if (latest > seen) {
+            disk.catchUp(VERSIONS); // Nobody may read a version that a crash could still take back.
+        }
+        return newestSeen.accumulateAndGet(latest, Math::max);
+    }
+
+    public Optional<LoadVersion> latestVersion() throws IOException {
+        long latest = latest();
+        return latest == 0 ? Optional.empty() : Optional.of(manifest(latest));
+    }
+
+    /** A version that has not expired. */
+    public LoadVersion readable(long number) throws IOException {
+        if (number < 1 || (number > newestSeen.get() && number > latest())) {
+            long latest = latest();
+            String instead = latest == 0 ? "nothing has been loaded yet" : "the latest is " + latest;
+            throw new CodedException(
+                    ErrorCode.UNKNOWN_VERSION, "There is no version %d; %s.".formatted(number, instead));
+        }
+        if (disk.exists(EXPIRED + "/" + number)) {
+            throw new CodedException(
+                    ErrorCode.UNKNOWN_VERSION, "Version %d has expired; the latest is %d.".formatted(number, latest()));
+        }
+        return manifest(number);
+    }
+
+    /** The versions that have not expired, oldest first. */
+    public List<LoadVersion> readable() throws IOException {
+        // In this order, the list holds at least the version that was the latest when it was made.
+        Set<Long> expired = numbersIn(EXPIRED);
+        long latest = latest();
+        List<LoadVersion> versions = new ArrayList<>();
+        for (long number = 1; number <= latest; number++) {
+            if (!expired.contains(number)) {
+                versions.add(manifest(number));
+            }
+        }
+        return versions;
+    }
+
+    /** The version, expired or not, that was published with this key. */
+    public Optional<LoadVersion> withKey(String key) throws IOException {
+        for (long number = latest(); number > 0; number--) {
+            if (manifest(number).key().equals(Optional.of(key))) {
+                disk.sync(VERSIONS); // Its own load may have died just before doing so.
+                return Optional.of(manifest(number));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Any version that is known to have been published. */
+    LoadVersion manifest(long number) throws IOException {
+        LoadVersion version = manifests.get(number);
+        if (version == null) {
+            version = VersionManifest.decode(disk.read(manifestOf(number)))
+                    .filter(decoded -> decoded.number() == number)
+                    .orElseThrow(() -> new CodedException(
+                            ErrorCode.CORRUPT_STORE,
+                            "%s is damaged; restore it from a backup.".formatted(disk.path(manifestOf(number)))));
+            manifests.put(number, version);
+        }
+        return version;
+    }
+
+    void expire(long number) throws IOException {
+        disk.makeFolder(EXPIRED);
+        disk.touch(EXPIRED + "/" + number);
+        disk.sync(EXPIRED);
+    }
+
+    static String manifestOf(long number) {
+        return VERSIONS + "/" + number;
+    }
+
+    private Set<Long> numbersIn(String folder) throws IOException {
+        return disk.list(folder).stream()
+                .map(StoreDisk.Entry::name)
+                .filter(name -> name.matches("[0-9]{1,18}"))
+                .map(Long::valueOf)
+                .collect(Collectors.toSet());
+    }
+}

@@ -1,0 +1,141 @@
+package hypercube.store.version;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Decides between readers and expiry, across processes. Each side first states its intent as a lease and then looks
+ * for the other's, so at least one sees the other: expiry gives way, and a reader waits to learn what expiry did.
+ */
+public final class VersionPins {
+    private static final String READING = "reading-";
+    private static final String EXPIRING = "expiring-";
+    private static final Duration EXPIRY_TERM = Duration.ofSeconds(20);
+    private static final long POLL_MILLIS = 50;
+
+    private final VersionHistory history;
+    private final Leases leases;
+    private final Map<Long, SharedPin> shares = new ConcurrentHashMap<>();
+
+    /** One lease serves all of this process's readers of a version. */
+    private record SharedPin(LoadVersion version, Leases.Lease lease, AtomicInteger readers) {
+        boolean join() {
+            return readers.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+        }
+    }
+
+    public VersionPins(VersionHistory history, Leases leases) {
+        this.history = history;
+        this.leases = leases;
+    }
+
+    /** Costs nothing if this process holds the version already. */
+    public VersionPin hold(long number) throws IOException {
+        SharedPin shared = shares.get(number);
+        if (shared != null && shared.join()) {
+            return shareOf(shared);
+        }
+        history.readable(number);
+        Leases.Lease lease = leases.takeWhenPossible(READING + number);
+        try {
+            shared = new SharedPin(awaitExpiry(number), lease, new AtomicInteger(1));
+        } catch (IOException | RuntimeException failure) {
+            lease.close();
+            throw failure;
+        }
+        shares.put(number, shared);
+        return shareOf(shared);
+    }
+
+    public Optional<VersionPin> holdLatest() throws IOException {
+        for (long latest = history.latest(); latest > 0; latest = history.latest()) {
+            try {
+                return Optional.of(hold(latest));
+            } catch (CodedException failure) {
+                if (failure.code() != ErrorCode.UNKNOWN_VERSION) {
+                    throw failure;
+                }
+                // Overtaken by a newer version and expired, all since we looked.
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Holds a version for a fixed time, whatever becomes of this process. */
+    public void keep(long number, String holder, Duration length) throws IOException {
+        try (VersionPin checked = hold(number)) {
+            leases.grant(READING + checked.version().number(), length, holder);
+        }
+    }
+
+    public void release(String holder) throws IOException {
+        leases.revoke(holder);
+    }
+
+    /** Expires a version unless somebody holds it. */
+    public boolean tryExpire(long number) throws IOException {
+        String expirer = UUID.randomUUID().toString();
+        leases.grant(EXPIRING + number, EXPIRY_TERM, expirer);
+        try {
+            if (leases.claimed(READING + number)) {
+                return false;
+            }
+            history.expire(number);
+            return true;
+        } finally {
+            leases.revoke(expirer);
+        }
+    }
+
+    /** The versions that any process holds. One may have expired, if a holder or an expirer froze beyond its lease. */
+    public List<LoadVersion> held() throws IOException {
+        List<LoadVersion> versions = new ArrayList<>();
+        for (String subject : leases.subjects()) {
+            if (subject.startsWith(READING)) {
+                versions.add(history.manifest(Long.parseLong(subject.substring(READING.length()))));
+            }
+        }
+        return versions;
+    }
+
+    private LoadVersion awaitExpiry(long number) throws IOException {
+        while (leases.claimed(EXPIRING + number)) {
+            try {
+                Thread.sleep(POLL_MILLIS);
+            } catch (InterruptedException interrupted) {
+                Thread.currentThread().interrupt();
+                throw new InterruptedIOException("Interrupted while version " + number + " was being expired");
+            }
+        }
+        return history.readable(number);
+    }
+
+    private VersionPin shareOf(SharedPin shared) {
+        AtomicBoolean open = new AtomicBoolean(true);
+        return new VersionPin() {
+            @Override
+            public LoadVersion version() {
+                return shared.version;
+            }
+
+            @Override
+            public void close() {
+                if (open.getAndSet(false) && shared.readers.decrementAndGet() == 0) {
+                    shares.remove(shared.version.number(), shared);
+                    shared.lease.close();
+                }
+            }
+        };
+    }
+}
