@@ -23,7 +23,7 @@ final case class CubeJoinExec(output: Seq[Attribute], @transient block: MultiJoi
 /** Reads what is [[Materialized]]. */
 final case class MaterializedExec(output: Seq[Attribute], @transient shared: SharedSubplan) extends LeafExecNode {
   override protected def doExecute(): RDD[InternalRow] =
-    shared.rows(copied => QueryStatsRegistry.current(session).foreach(_.audience.moved(copied)))
+    shared.rows(copied => QueryStatsRegistry.current(session).foreach(_.listener.moved(copied)))
 }
 
 /** Plans the blocks, and takes note of the joins that are left. */

@@ -6,8 +6,8 @@ import hypercube.spark.driver.DriverRuntime
 import org.apache.spark.sql.hypercube.SchedulerProbes
 
 /** Lets a watchdog find out whether a driver still schedules. */
-final class DriverLivenessProbes private[spark] (desk: DriverRuntime, workWaits: BooleanSupplier) {
-  private val spark = new SchedulerProbes(desk.context)
+final class DriverLivenessProbes private[spark] (runtime: DriverRuntime, workWaits: BooleanSupplier) {
+  private val spark = new SchedulerProbes(runtime.context)
 
   /**
    * By the name of what it tests, a call through the same threads and locks that real work uses. It returns soon however
@@ -21,7 +21,7 @@ final class DriverLivenessProbes private[spark] (desk: DriverRuntime, workWaits:
     "Spark's listener bus",
     () => spark.listenerBus(),
     "the engine's endpoint",
-    () => desk.ping(),
+    () => runtime.ping(),
     "the work that waits for idle executors",
     () => awaitProgress()
   )
@@ -33,7 +33,7 @@ final class DriverLivenessProbes private[spark] (desk: DriverRuntime, workWaits:
   }
 
   private def executorsAreIdle: Boolean =
-    desk.scheduler.executors.nonEmpty && desk.scheduler.runningTasks == 0 && !desk.awaitsExecutors
+    runtime.scheduler.executors.nonEmpty && runtime.scheduler.runningTasks == 0 && !runtime.awaitsExecutors
 }
 
 private object DriverLivenessProbes {

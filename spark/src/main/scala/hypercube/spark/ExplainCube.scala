@@ -37,14 +37,14 @@ private object ExplainCube extends SparkStrategy {
     case _ => Nil
   }
 
-  private def rehearse(session: classic.SparkSession, block: MultiJoin): JoinEstimate =
+  private def dryRun(session: classic.SparkSession, block: MultiJoin): JoinEstimate =
     QueryScopes.of(session.sparkContext).apart { scope =>
       new MultiwayJoinExecution(
         session,
         scope,
         block,
         HypercubeSettings.tuning(session.sessionState.conf),
-        new JoinProgress(block.round)).rehearse()
+        new JoinProgress(block.round)).dryRun()
     }
 
   /** Surveys the blocks whose inputs can be read where they lie, and names the others. */
@@ -60,7 +60,7 @@ private object ExplainCube extends SparkStrategy {
         if (computed.nonEmpty) {
           leftOut += s"the join of $block, since an input shuffles or is not deterministic, and must be computed first"
         } else {
-          try blocks += rehearse(session, block)
+          try blocks += dryRun(session, block)
           catch { case InputEvaluationException() => visit(cube.fallback(session).optimizedPlan) }
         }
       case Materialized(_, shared) => if (visited.add(shared)) visit(shared.optimised)

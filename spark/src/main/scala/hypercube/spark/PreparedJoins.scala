@@ -64,16 +64,16 @@ private object PreparedJoins {
 
   private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin): () => RDD[InternalRow] = {
     val tuning = HypercubeSettings.tuning(session.sessionState.conf).copy(expectedRounds = Family.rounds(session))
-    val audience = QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session)).audience
-    Family.output(session, scope, cube.block, cube.totals, tuning, audience).map(rows => () => rows).getOrElse {
+    val listener = QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session)).listener
+    Family.output(session, scope, cube.block, cube.totals, tuning, listener).map(rows => () => rows).getOrElse {
       val progress = new JoinProgress(cube.block.round)
       try {
         QueryScopes.of(session.sparkContext).attempt(scope) {
-          new MultiwayJoinExecution(session, _, cube.block, tuning, progress).prepare(cube.totals, audience)
+          new MultiwayJoinExecution(session, _, cube.block, tuning, progress).prepare(cube.totals, listener)
         }
       } catch {
         case InputEvaluationException() =>
-          audience.forget(progress)
+          listener.forget(progress)
           () => cube.fallback(session).executedPlan.execute()
       }
     }

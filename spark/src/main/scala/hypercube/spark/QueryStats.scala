@@ -47,7 +47,7 @@ final class QueryStats private[spark] (onEstimate: Consumer[QueryEstimate], onCl
 
   override def close(): Unit = onClose()
 
-  private[spark] object audience extends QueryListener {
+  private[spark] object listener extends QueryListener {
     override def follow(round: JoinProgress): Unit = QueryStats.this.synchronized(rounds :+= round)
 
     override def announce(): Unit = onEstimate.accept(estimateSoFar)

@@ -27,7 +27,7 @@ public final class LocalJoin {
         BooleanSupplier condition(int condition, AtomCursor[] cursors);
 
         /** Called every so often, also while nothing is found. The host may let other work go first. */
-        void pulse();
+        void yieldToOthers();
 
         /** Throws if the join is no longer wanted. It is called very often and from any thread, so it must be cheap. */
         void stopIfCancelled();
@@ -83,9 +83,9 @@ public final class LocalJoin {
     }
 
     /** For those who prepare its inputs at length. */
-    public void pulse() {
+    public void yieldToOthers() {
         host.stopIfCancelled();
-        host.pulse();
+        host.yieldToOthers();
     }
 
     public AtomCursor[] cursors() {
@@ -147,7 +147,7 @@ public final class LocalJoin {
             host.stopIfCancelled();
             if (--untilPulse < 0) {
                 untilPulse = BATCHES_BETWEEN_PULSES;
-                host.pulse();
+                host.yieldToOthers();
             }
             LoopNest.Level level = nest.levels.get(depth);
             if (!level.loop().next()) {

@@ -56,7 +56,7 @@ public final class EstimateBuilder {
         }
         List<String> notes = new ArrayList<>(filterNotes());
         notes.addAll(plan.notes());
-        if (plan.siftings() > 0) {
+        if (plan.outOfCoreSlices() > 0) {
             notes.add("A cell is too large for memory, and is joined piece by piece.");
         }
         long reserve = announced - Arrays.stream(cellRows).sum();

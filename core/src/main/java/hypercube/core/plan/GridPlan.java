@@ -15,7 +15,7 @@ import java.util.Map;
  * @param tileBytes a forecast of what the mappers write, before packing
  * @param copies how many cells fetch the average byte of that
  * @param piecewise whether a cell is joined one refined part at a time, for lack of memory
- * @param siftings into how many slices a cell, or each such part, must be cut for lack of memory; 0 if cells fit
+ * @param outOfCoreSlices into how many slices a cell, or each such part, must be cut for lack of memory; 0 if cells fit
  * @param notes what was done and what it saved, in an analyst's words
  */
 public record GridPlan(
@@ -29,5 +29,5 @@ public record GridPlan(
         long tileBytes,
         double copies,
         boolean piecewise,
-        int siftings,
+        int outOfCoreSlices,
         List<String> notes) {}

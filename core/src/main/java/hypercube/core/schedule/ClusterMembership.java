@@ -4,25 +4,25 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * Whether a round has lost an executor, and who was there before that. Whoever comes later may be the same machine,
- * about to be lost again.
+ * Tracks whether a round has lost an executor, and which executors were there before that loss. An executor that
+ * arrives later is not trusted, because it may be the same faulty machine, about to be lost again.
  */
 final class ClusterMembership {
     private final JoinStageScheduler.ClusterView cluster;
-    private final Set<String> proven;
+    private final Set<String> trusted;
     private boolean lost;
 
     /** @param planned how many executors there were when the grid was laid out */
     ClusterMembership(JoinStageScheduler.ClusterView cluster, int planned) {
         this.cluster = cluster;
-        this.proven = new TreeSet<>(cluster.executors());
-        this.lost = proven.size() < planned;
+        this.trusted = new TreeSet<>(cluster.executors());
+        this.lost = trusted.size() < planned;
     }
 
     void review(Set<String> executors) {
-        lost |= proven.retainAll(executors);
+        lost |= trusted.retainAll(executors);
         if (!lost) {
-            proven.addAll(executors);
+            trusted.addAll(executors);
         }
     }
 
@@ -30,13 +30,13 @@ final class ClusterMembership {
         return lost;
     }
 
-    /** Whether it came after a loss, and there is somebody who did not. */
-    boolean doubts(String executor) {
-        return lost && !proven.isEmpty() && !proven.contains(executor);
+    /** Whether the executor arrived after a loss, while an executor from before that loss is still alive. */
+    boolean distrusts(String executor) {
+        return lost && !trusted.isEmpty() && !trusted.contains(executor);
     }
 
-    /** The executor itself, unless it is doubted. */
+    /** The executor itself if it is trusted, and otherwise one that is. */
     String insteadOf(String executor) {
-        return doubts(executor) ? proven.iterator().next() : executor;
+        return distrusts(executor) ? trusted.iterator().next() : executor;
     }
 }

@@ -4,50 +4,63 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Set;
 
-/** Keeps any executor from holding more rows than the slack could replace. */
-record ExposureLimit(JoinStageScheduler.ClusterView cluster, RetryBudget slack, ClusterMembership roster) {
-    /** Cells of at most half the rows can always be dealt to this many executors so that none has more than half. */
+/**
+ * Keeps any executor from holding more rows than the {@link RetryBudget} could fetch again if that executor were lost.
+ * The rows that an executor has fetched are called its exposure.
+ */
+record ExposureLimit(JoinStageScheduler.ClusterView cluster, RetryBudget budget, ClusterMembership membership) {
+    /** Cells of at most half the rows can always be assigned to this many executors so that none has more than half. */
     private static final int SAFE_EXECUTORS = 3;
 
-    /** Executors may have come since the host counted its slots, and the estimate reckons with them. */
-    static int fewestSeats(int executors) {
+    /**
+     * The fewest output partitions that spread the work safely. Executors may have arrived since the host counted its
+     * slots, and the estimate counts on using them.
+     */
+    static int fewestPartitions(int executors) {
         return Math.max(1, Math.min(executors, SAFE_EXECUTORS));
     }
 
-    /** What one executor may have to hold. With too few, nothing keeps one of them from taking every cell. */
-    static long unavoidableExposure(FetchGroupQueue lots, int executors, int seats) {
-        return lots.largestShare(executors < SAFE_EXECUTORS ? 1 : Math.min(executors, seats));
+    /** The most rows that one executor may have to hold. With too few executors, one of them may take every cell. */
+    static long unavoidableExposure(FetchGroupQueue groups, int executors, int partitions) {
+        return groups.largestShare(executors < SAFE_EXECUTORS ? 1 : Math.min(executors, partitions));
     }
 
-    /** The last fresh seats are kept for executors that have nothing yet, or the rest would fall on too few. */
-    boolean needsSeatElsewhere(TaskAttemptState worker) {
-        Set<String> exposed = slack.ledger().exposed();
+    /**
+     * The last unstarted partitions are kept for executors that have no work yet. Otherwise too few executors would
+     * hold all the rows.
+     */
+    boolean needsPartitionElsewhere(TaskAttemptState state) {
+        Set<String> exposed = budget.accounting().exposed();
         int missing = SAFE_EXECUTORS - exposed.size();
         return missing > 0
-                && !roster.hasLost()
-                && worker.taken.isEmpty()
-                && exposed.contains(worker.executor())
-                && slack.seats().fresh() <= missing
+                && !membership.hasLost()
+                && state.taken.isEmpty()
+                && exposed.contains(state.executor())
+                && budget.partitions().unstarted() <= missing
                 && cluster.executors().size() >= SAFE_EXECUTORS;
     }
 
-    /** Whether this executor crawls, or the lot would make it too dear to lose, and another would do better. */
-    boolean needsLotElsewhere(FetchGroup lot, TaskAttemptState worker) {
-        String executor = worker.executor();
-        if (slack.covers(executor, lot)) {
-            return cluster.crawls(executor) && cluster.executors().stream().anyMatch(this::isFreshAndFit);
+    /** Whether another executor should take the group, because this one is slow or would become too costly to lose. */
+    boolean needsGroupElsewhere(FetchGroup group, TaskAttemptState state) {
+        String executor = state.executor();
+        if (budget.covers(executor, group)) {
+            return cluster.isSlow(executor) && cluster.executors().stream().anyMatch(this::isFreshAndFit);
         }
-        // Once a loss has used up the cover, there is none to keep, and speed comes first.
-        return roster.doubts(executor) || (!roster.hasLost() || slack.coversAnyLoss()) && anotherIsCovered(lot);
+        // Once a loss has used up so much of the budget that it cannot cover another, speed comes first.
+        return membership.distrusts(executor)
+                || (!membership.hasLost() || budget.coversAnyLoss()) && anotherIsCovered(group);
     }
 
-    private boolean anotherIsCovered(FetchGroup lot) {
+    private boolean anotherIsCovered(FetchGroup group) {
         Set<String> executors = cluster.executors();
         return executors.size() >= SAFE_EXECUTORS
-                && slack.covers(Collections.min(executors, Comparator.comparingLong(slack.ledger()::exposure)), lot);
+                && budget.covers(
+                        Collections.min(executors, Comparator.comparingLong(budget.accounting()::exposure)), group);
     }
 
     private boolean isFreshAndFit(String executor) {
-        return !slack.ledger().exposed().contains(executor) && !cluster.crawls(executor) && !roster.doubts(executor);
+        return !budget.accounting().exposed().contains(executor)
+                && !cluster.isSlow(executor)
+                && !membership.distrusts(executor);
     }
 }

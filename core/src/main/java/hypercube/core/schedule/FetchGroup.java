@@ -14,22 +14,22 @@ final class FetchGroup {
     final FetchManifest manifest;
     final Deque<Slice> waiting = new ArrayDeque<>();
 
-    /** Attempts that are in one of its slices now. They take all that wait before they turn elsewhere. */
-    int workers;
+    /** How many attempts are joining one of its slices now. They take all its waiting slices before any other work. */
+    int attempts;
     /** Executors that hold its tiles even when no attempt works there. Some may have been lost since. */
-    final Set<String> keepers = new TreeSet<>();
+    final Set<String> holders = new TreeSet<>();
 
-    /** The attempt that began it, or took over from that one. */
+    /** The attempt that began this group, or that took over from the one which did. */
     TaskAttemptState first;
 
-    /** Whether it was ever granted, so that fetching it draws on the slack. */
+    /** Whether it has been fetched before, so that another fetch is paid from the retry budget. */
     boolean fetched;
 
     long startedMillis;
     /** When a slice of it was last given out. */
-    long dealtMillis;
+    long assignedMillis;
 
-    /** Of the slices that did not have to fetch. */
+    /** The total time of the slices that did not have to fetch. */
     long sliceMillis;
 
     int timedSlices;

@@ -17,16 +17,16 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** The work of a round that no attempt has yet taken, by the tiles that it needs. */
+/** The slices of a round that no attempt has taken yet, grouped by the tiles that they need. */
 final class FetchGroupQueue {
     private final GridPlan plan;
     private final TileTotals totals;
     private final List<FetchGroup> all = new ArrayList<>();
     private final long[] cellRows;
-    /** Lots with slices waiting and nobody at work there, the largest first. Somebody must fetch each. */
+    /** The groups that have waiting slices and no attempt at work, the largest first. Each has yet to be fetched. */
     private final NavigableSet<FetchGroup> unattended = new TreeSet<>(
-            Comparator.comparingLong((FetchGroup lot) -> -lot.rows()).thenComparingInt(lot -> lot.id));
-    /** The other lots with slices waiting. */
+            Comparator.comparingLong((FetchGroup group) -> -group.rows()).thenComparingInt(group -> group.id));
+    /** The other groups with slices waiting. */
     private final Set<FetchGroup> attended = new LinkedHashSet<>();
 
     private long owedRows;
@@ -41,14 +41,15 @@ final class FetchGroupQueue {
             if (cell.regions().isEmpty() || pieces.isEmpty()) {
                 continue;
             }
-            FetchGroup lot = add(index, cell);
-            cellRows[index] = lot.rows();
+            FetchGroup group = add(index, cell);
+            cellRows[index] = group.rows();
             // Each slice of a cell that does not fit reads its tiles again, so there are no more than need be.
-            List<PartRange> slices = PartRange.ALL.divide(plan.siftings() > 0 ? plan.siftings() : slicesPerCell);
+            List<PartRange> slices =
+                    PartRange.ALL.divide(plan.outOfCoreSlices() > 0 ? plan.outOfCoreSlices() : slicesPerCell);
             for (Cell piece : pieces) {
-                slices.forEach(parts -> lot.waiting.add(new Slice(piece, parts, pieces.size() > 1)));
+                slices.forEach(parts -> group.waiting.add(new Slice(piece, parts, pieces.size() > 1)));
             }
-            review(lot);
+            review(group);
         }
     }
 
@@ -61,17 +62,17 @@ final class FetchGroupQueue {
     }
 
     int slices() {
-        return all.stream().mapToInt(lot -> lot.waiting.size()).sum();
+        return all.stream().mapToInt(group -> group.waiting.size()).sum();
     }
 
-    /** The most rows that one of so many executors need get, however the lots before each were dealt. */
+    /** The most rows that one of so many executors gets, if each group goes to the executor that has the fewest. */
     long largestShare(int executors) {
         long largest = 0;
-        long dealt = 0;
+        long assigned = 0;
         int count = 0;
-        for (FetchGroup lot : unattended) {
-            largest = Math.max(largest, lot.rows() + (count++ < executors ? 0 : dealt / executors));
-            dealt += lot.rows();
+        for (FetchGroup group : unattended) {
+            largest = Math.max(largest, group.rows() + (count++ < executors ? 0 : assigned / executors));
+            assigned += group.rows();
         }
         return largest;
     }
@@ -84,31 +85,31 @@ final class FetchGroupQueue {
         return attended;
     }
 
-    /** What fetching all the unattended lots will cost. */
+    /** What fetching all the unattended groups will cost. */
     long owedRows() {
         return owedRows;
     }
 
-    /** Call after any change to a lot's waiting slices or workers. */
-    void review(FetchGroup lot) {
-        owedRows -= unattended.remove(lot) ? lot.rows() : 0;
-        attended.remove(lot);
-        if (!lot.waiting.isEmpty()) {
-            (lot.workers == 0 ? unattended : attended).add(lot);
-            owedRows += lot.workers == 0 ? lot.rows() : 0;
+    /** Call after any change to a group's waiting slices or attempts. */
+    void review(FetchGroup group) {
+        owedRows -= unattended.remove(group) ? group.rows() : 0;
+        attended.remove(group);
+        if (!group.waiting.isEmpty()) {
+            (group.attempts == 0 ? unattended : attended).add(group);
+            owedRows += group.attempts == 0 ? group.rows() : 0;
         }
     }
 
     /**
-     * Moves a lot's waiting slices to smaller lots that each fetch a part of its tiles, and together at most
-     * {@code extraRows} beyond what is owed. Whoever works in it keeps one part. Returns how many parts there are.
+     * Moves a group's waiting slices to smaller groups that each fetch a part of its tiles, and that together fetch at
+     * most {@code extraRows} more rows. Attempts at work in the group keep one part. Returns the number of parts.
      *
-     * @param takers executors, each of so many {@code cores}
+     * @param takers how many executors may take a part, each with so many {@code cores}
      */
-    int cut(FetchGroup lot, long extraRows, int takers, int cores) {
-        Map<Cell, List<PartRange>> pieces = waitingPieces(lot);
-        int staying = lot.workers > 0 ? 1 : 0;
-        long owed = staying > 0 ? 0 : lot.rows();
+    int cut(FetchGroup group, long extraRows, int takers, int cores) {
+        Map<Cell, List<PartRange>> pieces = waitingPieces(group);
+        int staying = group.attempts > 0 ? 1 : 0;
+        long owed = staying > 0 ? 0 : group.rows();
         List<List<Slice>> shares = FetchGroupSplit.quickestFirst(pieces.size(), takers)
                 .map(cut -> cut.of(pieces))
                 .filter(some -> rows(some.stream().skip(staying)) - owed <= extraRows)
@@ -117,46 +118,50 @@ final class FetchGroupQueue {
         if (shares.size() < 2) {
             return 1;
         }
-        lot.waiting.clear();
+        group.waiting.clear();
         for (int at = 0; at < shares.size(); at++) {
-            FetchGroup part = at < staying ? lot : add(lot.cell, union(shares.get(at)));
+            FetchGroup part = at < staying ? group : add(group.cell, union(shares.get(at)));
             fill(part, shares.get(at), cores);
             review(part);
         }
-        review(lot);
+        review(group);
         return shares.size();
     }
 
-    /** What the last so many waiting slices of a lot need. */
-    long tailRows(FetchGroup lot, int count) {
-        return rows(Stream.of(tail(lot, count)));
+    /** The rows that the last {@code count} waiting slices of a group need. */
+    long tailRows(FetchGroup group, int count) {
+        return rows(Stream.of(tail(group, count)));
     }
 
-    /** Moves those slices to a lot of their own. */
-    FetchGroup splitOff(FetchGroup lot, int count) {
-        List<Slice> tail = tail(lot, count);
-        FetchGroup part = add(lot.cell, union(tail));
+    /** Moves the last {@code count} waiting slices to a group of their own. */
+    FetchGroup splitOff(FetchGroup group, int count) {
+        List<Slice> tail = tail(group, count);
+        FetchGroup part = add(group.cell, union(tail));
         part.waiting.addAll(tail);
-        tail.forEach(slice -> lot.waiting.removeLast());
-        review(lot);
+        tail.forEach(slice -> group.waiting.removeLast());
+        review(group);
         review(part);
         return part;
     }
 
-    private static List<Slice> tail(FetchGroup lot, int count) {
-        return lot.waiting.stream().skip(lot.waiting.size() - count).toList();
+    private static List<Slice> tail(FetchGroup group, int count) {
+        return group.waiting.stream().skip(group.waiting.size() - count).toList();
     }
 
     /** Every core gets a slice, and no slice needs more memory than was planned. */
-    private void fill(FetchGroup lot, List<Slice> share, int cores) {
+    private void fill(FetchGroup group, List<Slice> share, int cores) {
         boolean piecewise =
-                lot.fetched || share.stream().map(Slice::cell).distinct().count() > 1;
+                group.fetched || share.stream().map(Slice::cell).distinct().count() > 1;
         for (Slice slice : share) {
-            int forMemory =
-                    (plan.siftings() * (slice.parts().to() - slice.parts().from()) - 1) / PartRange.COUNT + 1;
+            int forMemory = (plan.outOfCoreSlices()
+                                            * (slice.parts().to()
+                                                    - slice.parts().from())
+                                    - 1)
+                            / PartRange.COUNT
+                    + 1;
             slice.parts()
                     .divide(Math.max(forMemory, (cores - 1) / share.size() + 1))
-                    .forEach(parts -> lot.waiting.add(new Slice(slice.cell(), parts, piecewise)));
+                    .forEach(parts -> group.waiting.add(new Slice(slice.cell(), parts, piecewise)));
         }
     }
 
@@ -165,9 +170,9 @@ final class FetchGroupQueue {
                 .sum();
     }
 
-    private Map<Cell, List<PartRange>> waitingPieces(FetchGroup lot) {
+    private Map<Cell, List<PartRange>> waitingPieces(FetchGroup group) {
         Map<Cell, List<PartRange>> waiting = new LinkedHashMap<>();
-        lot.waiting.stream()
+        group.waiting.stream()
                 .sorted(Comparator.comparingInt(slice -> slice.parts().from()))
                 .forEach(
                         slice -> join(waiting.computeIfAbsent(slice.cell(), cell -> new ArrayList<>()), slice.parts()));
@@ -200,8 +205,8 @@ final class FetchGroupQueue {
     }
 
     private FetchGroup add(int index, Cell cell) {
-        var lot = new FetchGroup(all.size(), index, FetchManifest.of(cell, totals));
-        all.add(lot);
-        return lot;
+        var group = new FetchGroup(all.size(), index, FetchManifest.of(cell, totals));
+        all.add(group);
+        return group;
     }
 }

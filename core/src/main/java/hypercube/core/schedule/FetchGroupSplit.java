@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A way to share out the pieces of a lot. They are laid in a line, in which neighbours have tiles in common, and each
- * share is a stretch of it. The finer the cut, the more often a tile is fetched.
+ * One way to split a fetch group among executors. Its pieces are ordered so that neighbours have tiles in common, and
+ * each executor's share is a consecutive stretch of them. The finer the cut, the more often a tile is fetched.
  *
  * @param step stretches end at multiples of this many parts: between pieces, or also inside them
  */
@@ -20,7 +20,7 @@ record FetchGroupSplit(int pieces, int shares, int step) {
     /** About what it costs to begin a piece, however few of its parts are joined, as a fraction of the whole. */
     private static final double OVERHEAD = 0.4;
 
-    /** The ways to make two shares or more, those first with which so many takers would be done soonest. */
+    /** All ways to make two shares or more, ordered by how soon {@code takers} executors would finish them. */
     static Stream<FetchGroupSplit> quickestFirst(int pieces, int takers) {
         return IntStream.iterate(pieces, count -> count > 1, count -> fewer(count, takers))
                 .boxed()
@@ -29,7 +29,7 @@ record FetchGroupSplit(int pieces, int shares, int step) {
                 .sorted(Comparator.comparingDouble(cut -> cut.time(takers)));
     }
 
-    /** By share, its slices. */
+    /** The slices of each share. */
     List<List<Slice>> of(Map<Cell, List<PartRange>> waiting) {
         List<Cell> line = List.copyOf(waiting.keySet());
         List<List<Slice>> all = new ArrayList<>();
@@ -53,7 +53,7 @@ record FetchGroupSplit(int pieces, int shares, int step) {
         return count > 2 * takers ? 2 * takers : count > takers ? takers : count - 1 - count / 8;
     }
 
-    /** In pieces. */
+    /** The time until all shares are done, in units of the time for one piece. */
     private double time(int takers) {
         double longest = IntStream.range(0, shares)
                 .mapToDouble(share -> OVERHEAD * (lastPiece(share) - firstPiece(share) + 1)

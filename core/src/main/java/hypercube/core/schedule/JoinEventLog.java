@@ -4,7 +4,7 @@ import hypercube.core.report.JoinReport;
 import java.util.ArrayList;
 import java.util.List;
 
-/** What befell a round, for its report. */
+/** Records the notable events of a round, such as lost executors, for its report. */
 final class JoinEventLog {
     private static final int MOST = 1000;
 

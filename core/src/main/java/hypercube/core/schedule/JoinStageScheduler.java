@@ -13,19 +13,20 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Decides who joins what. The host's tasks are only seats: wherever one is started, it asks here for slice after slice,
- * and is given those whose tiles are on its executor. So slices stay with their tiles whatever the scheduler does.
+ * Decides which task joins which slice. The host (Spark) starts a task for each output partition, with no fixed work.
+ * The task asks here for one slice after another, and is given those whose tiles are on its executor. So slices stay
+ * with their tiles wherever the host's scheduler puts the tasks.
  *
  * <p>Every slice is in the output exactly once, because of three rules.
  *
  * <ol>
- *   <li>An attempt can finish only by being told that it is done, which <i>seals</i> its seat: every later attempt
- *       there repeats the same slices.
- *   <li>The slices of an attempt that ends unsealed wait again, and it is never told that it is done.
- *   <li>The last seat is not sealed while any slice waits.
+ *   <li>An attempt can finish only by being told that it is done, which <i>commits</i> its partition: every later
+ *       attempt at that partition repeats the same slices.
+ *   <li>If an attempt ends before it has committed, its slices wait again, and it is never told that it is done.
+ *   <li>The last partition is not committed while any slice waits.
  * </ol>
  *
- * <p>Which slice comes next is for the {@link SliceAssigner}.
+ * <p>The {@link SliceAssigner} chooses which slice comes next.
  */
 public final class JoinStageScheduler {
     /** Bounds the cells that executors keep until the query ends, and so the disk that those take. */
@@ -33,7 +34,7 @@ public final class JoinStageScheduler {
 
     private static final long REAP_EVERY_MILLIS = 50;
 
-    /** What the host knows. */
+    /** What the host engine knows about the cluster. */
     public interface ClusterView {
         long millis();
 
@@ -42,90 +43,92 @@ public final class JoinStageScheduler {
         /** False if the only executor is the driver itself. */
         boolean outlivesAnExecutor();
 
-        /** Those of the tasks that it no longer counts as running, and whose output it will therefore not take. */
+        /**
+         * Those of the tasks that the host no longer counts as running, and whose output it will therefore not take.
+         */
         Set<Long> ended(Collection<Long> tasks);
 
-        /** Whether idle tasks may keep their slots, to be at hand for a loss. */
+        /** Whether idle tasks may keep their slots, so that they can take over at once after a loss. */
         boolean hasSlotsToSpare();
 
         /** Whether another round has run beside this one. */
-        boolean hasHadCompany();
+        boolean hasRunConcurrently();
 
         /** Whether the executor has been far slower than the others at work that is the same for all. */
-        boolean crawls(String executor);
+        boolean isSlow(String executor);
     }
 
     private final ClusterView cluster;
-    private final FetchGroupQueue lots;
-    private final ShuffleAccounting ledger;
-    private final OutputPartitionTracker seats;
-    private final RetryBudget slack;
-    private final ClusterMembership roster;
-    private final SpeculationPolicy pace;
+    private final FetchGroupQueue groups;
+    private final ShuffleAccounting accounting;
+    private final OutputPartitionTracker partitions;
+    private final RetryBudget budget;
+    private final ClusterMembership membership;
+    private final SpeculationPolicy speculation;
     private final JoinEventLog events;
-    private final SliceAssigner dealer;
+    private final SliceAssigner assigner;
     private final Set<TaskAttempt> revoked = new HashSet<>();
     /**
-     * Attempts whose consumer stopped reading, as under a LIMIT that is met. Nothing more is needed while one stands, and
-     * each keeps its slices until its own output is asked for again.
+     * Attempts whose consumer stopped reading, as under a LIMIT that is met. While there is one, no more output is
+     * needed. Each keeps its slices until its own output is asked for again.
      */
-    private final Set<TaskAttemptState> sufficient = new HashSet<>();
+    private final Set<TaskAttemptState> stoppedEarly = new HashSet<>();
 
     private long reapedMillis;
 
-    public JoinStageScheduler(GridPlan plan, TileTotals totals, SchedulingOptions terms, ClusterView cluster) {
+    public JoinStageScheduler(GridPlan plan, TileTotals totals, SchedulingOptions options, ClusterView cluster) {
         int executors = cluster.executors().size();
-        int slots = Math.max(terms.slots(), ExposureLimit.fewestSeats(executors));
+        int slots = Math.max(options.slots(), ExposureLimit.fewestPartitions(executors));
         this.cluster = cluster;
-        this.roster = new ClusterMembership(cluster, terms.machines());
-        this.lots = new FetchGroupQueue(plan, totals, terms.slicesPerCell());
-        this.seats = new OutputPartitionTracker(Math.max(1, Math.min(slots, lots.slices())), cluster);
-        this.ledger = cluster.outlivesAnExecutor()
+        this.membership = new ClusterMembership(cluster, options.machines());
+        this.groups = new FetchGroupQueue(plan, totals, options.slicesPerCell());
+        this.partitions = new OutputPartitionTracker(Math.max(1, Math.min(slots, groups.slices())), cluster);
+        this.accounting = cluster.outlivesAnExecutor()
                 ? new ShuffleAccounting(
-                        lots.owedRows(),
-                        ExposureLimit.unavoidableExposure(lots, executors, seats.size()),
-                        terms.breakableShare())
-                : new ShuffleAccounting(lots.owedRows(), 0, 0);
-        this.slack = new RetryBudget(ledger, lots, seats, roster);
-        this.pace = new SpeculationPolicy(cluster, slack);
+                        groups.owedRows(),
+                        ExposureLimit.unavoidableExposure(groups, executors, partitions.size()),
+                        options.breakableShare())
+                : new ShuffleAccounting(groups.owedRows(), 0, 0);
+        this.budget = new RetryBudget(accounting, groups, partitions, membership);
+        this.speculation = new SpeculationPolicy(cluster, budget);
         this.events = new JoinEventLog(cluster);
-        this.dealer = new SliceAssigner(cluster, slack, pace, events);
+        this.assigner = new SliceAssigner(cluster, budget, speculation, events);
     }
 
-    public int seats() {
-        return seats.size();
+    public int partitions() {
+        return partitions.size();
     }
 
-    /** What the cells fetch if nothing fails, exactly, and on a very small cluster a reserve. */
+    /** Exactly the rows that the cells fetch if nothing fails, plus a reserve on a very small cluster. */
     public long estimatedRows() {
-        return ledger.estimate();
+        return accounting.estimate();
     }
 
     public long[] cellRows() {
-        return lots.cellRows();
+        return groups.cellRows();
     }
 
-    /** The seats that are not yet sealed. With none, the join is finished. */
-    public synchronized int openSeats() {
-        return seats.unsealed();
+    /** The partitions that are not yet committed. With none, the join is finished. */
+    public synchronized int openPartitions() {
+        return partitions.uncommitted();
     }
 
     public synchronized boolean hasUnattendedWork() {
-        return sufficient.isEmpty() && !lots.unattended().isEmpty();
+        return stoppedEarly.isEmpty() && !groups.unattended().isEmpty();
     }
 
     public synchronized double progress() {
-        return pace.progress();
+        return speculation.progress();
     }
 
     public synchronized JoinReport report(int workerCount, int round, Map<String, Long> phaseMillis) {
         return new JoinReport(
                 workerCount,
                 round,
-                ledger.rows(),
-                ledger.bytes(),
-                Arrays.stream(lots.cellRows()).boxed().toList(),
-                Arrays.stream(pace.cellMillis()).boxed().toList(),
+                accounting.rows(),
+                accounting.bytes(),
+                Arrays.stream(groups.cellRows()).boxed().toList(),
+                Arrays.stream(speculation.cellMillis()).boxed().toList(),
                 phaseMillis,
                 events.all());
     }
@@ -134,128 +137,140 @@ public final class JoinStageScheduler {
         events.note(what);
     }
 
-    /** Finishes the attempt's slice, if it has one, and says what is next. {@code held} are its executor's lots. */
+    /**
+     * Finishes the attempt's slice, if it has one, and says what to do next.
+     *
+     * @param held the ids of the fetch groups that the attempt's executor holds
+     */
     public synchronized SchedulerReply claim(TaskAttempt attempt, Set<Integer> held) {
-        pace.start();
-        OutputPartition seat = seats.of(attempt);
-        // A sealed seat is asked for after a loss, and all that was lost must be owed before the slack is judged.
-        if (seat.sealed != null && !seats.workers().containsKey(attempt)
+        speculation.start();
+        OutputPartition partition = partitions.of(attempt);
+        // A committed partition is asked for again after a loss. Count all lost work before consulting the budget.
+        if (partition.committed != null && !partitions.attempts().containsKey(attempt)
                 || cluster.millis() - reapedMillis >= REAP_EVERY_MILLIS) {
             reap();
         }
         if (revoked.contains(attempt)) {
             return new SchedulerReply.Revoked();
         }
-        TaskAttemptState worker = seats.workers().computeIfAbsent(attempt, TaskAttemptState::new);
-        finishSlice(worker);
-        if (seat.sealed != null) {
+        TaskAttemptState state = partitions.attempts().computeIfAbsent(attempt, TaskAttemptState::new);
+        finishSlice(state);
+        if (partition.committed != null) {
             // While a duplicate waited, the first attempt finished. The host will ask again only if it must.
-            return worker.duplicate ? seats.decline(worker) : dealer.repeat(worker, seat, held);
+            return state.duplicate ? partitions.decline(state) : assigner.repeat(state, partition, held);
         }
-        if (seat.owner != null && seat.owner != worker) {
-            if (!sufficient.contains(seat.owner)) {
-                worker.duplicate = true;
-                return seat.owner.attempt.task() == attempt.task() ? new SchedulerReply.Revoked() : pace.waitAWhile();
+        if (partition.owner != null && partition.owner != state) {
+            if (!stoppedEarly.contains(partition.owner)) {
+                state.duplicate = true;
+                return partition.owner.attempt.task() == attempt.task()
+                        ? new SchedulerReply.Revoked()
+                        : speculation.waitAWhile();
             }
-            revoke(seat.owner);
+            revoke(partition.owner);
         }
-        seat.owner = worker;
-        return sufficient.isEmpty() ? dealer.deal(worker, held) : seats.seal(worker);
+        partition.owner = state;
+        return stoppedEarly.isEmpty() ? assigner.assign(state, held) : partitions.commit(state);
     }
 
-    /** The attempt failed. Its executor keeps the lot that it was in. */
+    /** The attempt failed. Its executor keeps the group that it was in. */
     public synchronized void failed(TaskAttempt attempt) {
-        TaskAttemptState worker = seats.workers().get(attempt);
-        if (worker != null) {
-            if (worker.lot != null) {
-                worker.lot.keepers.add(attempt.executor());
+        TaskAttemptState state = partitions.attempts().get(attempt);
+        if (state != null) {
+            if (state.group != null) {
+                state.group.holders.add(attempt.executor());
             }
-            giveBack(List.of(worker));
+            giveBack(List.of(state));
         }
     }
 
     /** The attempt succeeded without reading to the end. */
     public synchronized void stoppedEarly(TaskAttempt attempt) {
-        TaskAttemptState worker = seats.workers().remove(attempt);
-        if (worker != null) {
-            finishSlice(worker);
-            if (seats.of(attempt).owner == worker) {
-                sufficient.add(worker);
+        TaskAttemptState state = partitions.attempts().remove(attempt);
+        if (state != null) {
+            finishSlice(state);
+            if (partitions.of(attempt).owner == state) {
+                stoppedEarly.add(state);
             }
         }
     }
 
     /** Charges rows that are fetched a second time because they arrived damaged. False if that cannot be afforded. */
     public synchronized boolean refetch(String executor, long rows, long bytes) {
-        if (rows > slack.rows()) {
+        if (rows > budget.rows()) {
             return false;
         }
-        ledger.charge(executor, rows, bytes);
+        accounting.charge(executor, rows, bytes);
         return true;
     }
 
-    /** The run is over, and the executors have dropped their lots. Whatever is claimed later belongs to another run. */
+    /**
+     * The run is over, and the executors have dropped their groups. Whatever is claimed later belongs to another run.
+     */
     public synchronized void dropped() {
-        ledger.renew();
+        accounting.renew();
     }
 
-    private void finishSlice(TaskAttemptState worker) {
-        FetchGroup lot = leave(worker);
-        if (lot != null) {
-            pace.finished(worker, lot);
+    private void finishSlice(TaskAttemptState state) {
+        FetchGroup group = leave(state);
+        if (group != null) {
+            speculation.finished(state, group);
         }
-        worker.arrivingRows = 0;
+        state.arrivingRows = 0;
     }
 
-    private FetchGroup leave(TaskAttemptState worker) {
-        FetchGroup lot = worker.lot;
-        if (lot != null) {
-            worker.lot = null;
-            lot.workers--;
-            lots.review(lot);
+    private FetchGroup leave(TaskAttemptState state) {
+        FetchGroup group = state.group;
+        if (group != null) {
+            state.group = null;
+            group.attempts--;
+            groups.review(group);
         }
-        return lot;
+        return group;
     }
 
     private void reap() {
         reapedMillis = cluster.millis();
-        List<TaskAttemptState> dead = seats.dead();
+        List<TaskAttemptState> dead = partitions.dead();
         Set<String> executors = cluster.executors();
-        roster.review(executors);
-        ledger.retain(executors)
+        membership.review(executors);
+        accounting
+                .retain(executors)
                 .forEach(executor -> note("Executor %s is lost, and its slices wait for others".formatted(executor)));
         giveBack(dead);
     }
 
-    /** Lost lots are cut up, so that several survivors can each take a part and fetch only that. */
+    /**
+     * Returns the slices of dead attempts to the queue. Lost groups are cut up, so that several survivors can each take
+     * a part and fetch only that.
+     */
     private void giveBack(List<TaskAttemptState> dead) {
         Set<FetchGroup> orphans = new LinkedHashSet<>();
-        dead.forEach(worker -> orphans.addAll(revoke(worker)));
-        for (FetchGroup lot : orphans) {
-            // A helper that had come to the lot would otherwise be left with all of it.
-            boolean deserted = lot.workers == 0 || dead.contains(lot.first);
+        dead.forEach(state -> orphans.addAll(revoke(state)));
+        for (FetchGroup group : orphans) {
+            // A helper that had come to the group would otherwise be left with all of it.
+            boolean deserted = group.attempts == 0 || dead.contains(group.first);
             if (deserted
-                    && Collections.disjoint(lot.keepers, cluster.executors())
-                    && seats.workers().size() > 1) {
-                dealer.cut(lot, roster.hasLost() ? slack.forCutting(lot) : slack.beyondCover());
+                    && Collections.disjoint(group.holders, cluster.executors())
+                    && partitions.attempts().size() > 1) {
+                assigner.cut(group, membership.hasLost() ? budget.forCutting(group) : budget.beyondCover());
             }
         }
     }
 
-    /** Returns the lots that have slices waiting again. */
-    private List<FetchGroup> revoke(TaskAttemptState worker) {
-        revoked.add(worker.attempt);
-        sufficient.remove(worker);
-        boolean owner = seats.of(worker.attempt).owner == worker;
-        leave(worker);
-        seats.dismiss(worker);
+    /** Returns the groups that have slices waiting again. */
+    private List<FetchGroup> revoke(TaskAttemptState state) {
+        revoked.add(state.attempt);
+        stoppedEarly.remove(state);
+        boolean owner = partitions.of(state.attempt).owner == state;
+        leave(state);
+        partitions.dismiss(state);
         if (!owner) {
             return List.of();
         }
-        for (AssignedSlice taken : worker.taken) {
-            taken.lot().waiting.add(taken.slice());
-            lots.review(taken.lot());
+        for (AssignedSlice taken : state.taken) {
+            taken.group().waiting.add(taken.slice());
+            groups.review(taken.group());
         }
-        return worker.taken.stream().map(AssignedSlice::lot).distinct().toList();
+        return state.taken.stream().map(AssignedSlice::group).distinct().toList();
     }
 }

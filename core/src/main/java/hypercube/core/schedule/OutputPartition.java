@@ -3,26 +3,26 @@ package hypercube.core.schedule;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** One partition of the join's output. Once it is sealed, every attempt at it gives the same slices. */
+/** One partition of the join's output. Once it is committed, every attempt at it gives the same slices. */
 final class OutputPartition {
     TaskAttemptState owner;
-    List<AssignedSlice> sealed;
+    List<AssignedSlice> committed;
 
-    /** What repeating it would fetch. */
-    long sealedRows;
+    /** The rows that a repeat of the committed slices would fetch. */
+    long committedRows;
 
     /** The attempt whose output stands, as far as is known here. */
-    TaskAttempt sealer;
+    TaskAttempt committer;
 
     /** When its attempts began to decline, or 0. */
     long decliningMillis;
 
-    /** Those of a sealed seat. */
-    Stream<FetchGroup> lots() {
-        return sealed.stream().map(AssignedSlice::lot).distinct();
+    /** The fetch groups of the committed slices. */
+    Stream<FetchGroup> groups() {
+        return committed.stream().map(AssignedSlice::group).distinct();
     }
 
-    boolean isFresh() {
-        return sealed == null && (owner == null || owner.taken.isEmpty());
+    boolean isUnstarted() {
+        return committed == null && (owner == null || owner.taken.isEmpty());
     }
 }

@@ -7,113 +7,117 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** A round's seats, the attempts that sit in them, and how long those may refuse to work where they have landed. */
+/**
+ * Tracks a round's output partitions and their running attempts, and limits how long those may decline work in the hope
+ * of being started on a better executor.
+ */
 final class OutputPartitionTracker {
-    /** Waiting for the right executor costs time, and giving in may cost the query. Only a deadlock is worse. */
-    private static final long PATIENCE_MILLIS = 600_000;
+    /**
+     * Waiting for the right executor costs time, but taking the wrong one may exhaust the retry budget and fail the
+     * query. So this limit is long, and only serves to prevent a deadlock.
+     */
+    private static final long DECLINE_TIMEOUT_MILLIS = 600_000;
 
     private final JoinStageScheduler.ClusterView cluster;
-    private final OutputPartition[] seats;
-    private final Map<TaskAttempt, TaskAttemptState> workers = new HashMap<>();
+    private final OutputPartition[] partitions;
+    private final Map<TaskAttempt, TaskAttemptState> attempts = new HashMap<>();
     /** Tasks that have been given work, and would lose it by declining. */
-    private final Set<Long> employed = new HashSet<>();
+    private final Set<Long> tasksWithWork = new HashSet<>();
 
-    private int unsealed;
+    private int uncommitted;
 
     OutputPartitionTracker(int count, JoinStageScheduler.ClusterView cluster) {
         this.cluster = cluster;
-        this.unsealed = count;
-        this.seats = new OutputPartition[count];
-        Arrays.setAll(seats, seat -> new OutputPartition());
+        this.uncommitted = count;
+        this.partitions = new OutputPartition[count];
+        Arrays.setAll(partitions, partition -> new OutputPartition());
     }
 
     int size() {
-        return seats.length;
+        return partitions.length;
     }
 
-    int unsealed() {
-        return unsealed;
+    int uncommitted() {
+        return uncommitted;
     }
 
-    long fresh() {
-        return Arrays.stream(seats).filter(OutputPartition::isFresh).count();
+    long unstarted() {
+        return Arrays.stream(partitions).filter(OutputPartition::isUnstarted).count();
     }
 
     OutputPartition of(TaskAttempt attempt) {
-        return seats[attempt.seat()];
+        return partitions[attempt.partition()];
     }
 
-    Map<TaskAttempt, TaskAttemptState> workers() {
-        return workers;
+    Map<TaskAttempt, TaskAttemptState> attempts() {
+        return attempts;
     }
 
-    boolean othersAreWorking(TaskAttemptState worker) {
-        return workers.values().stream()
-                .anyMatch(other -> other.lot != null && other.attempt.task() != worker.attempt.task());
+    boolean othersAreWorking(TaskAttemptState state) {
+        return attempts.values().stream()
+                .anyMatch(other -> other.group != null && other.attempt.task() != state.attempt.task());
     }
 
     /** The attempts that the host no longer counts as running. */
     List<TaskAttemptState> dead() {
         Set<Long> ended =
-                cluster.ended(workers.keySet().stream().map(TaskAttempt::task).toList());
-        return workers.values().stream()
-                .filter(worker -> ended.contains(worker.attempt.task()))
+                cluster.ended(attempts.keySet().stream().map(TaskAttempt::task).toList());
+        return attempts.values().stream()
+                .filter(state -> ended.contains(state.attempt.task()))
                 .toList();
     }
 
-    /** What it would cost if each seat that was sealed on a lost executor fetched its lots for itself. */
+    /** What it would cost if each partition that was committed on a lost executor fetched its groups for itself. */
     long orphanedRows() {
         Set<String> executors = cluster.executors();
-        return Arrays.stream(seats)
-                .filter(seat -> seat.sealed != null && !executors.contains(seat.sealer.executor()))
-                .mapToLong(seat -> seat.sealedRows)
+        return Arrays.stream(partitions)
+                .filter(partition -> partition.committed != null && !executors.contains(partition.committer.executor()))
+                .mapToLong(partition -> partition.committedRows)
                 .sum();
     }
 
-    /** Of the lots whose fetch may not have ended. */
+    /** The rows of the groups whose fetch may still be under way. */
     long arrivingRows() {
-        return workers.values().stream()
-                .mapToLong(worker -> worker.arrivingRows)
-                .sum();
+        return attempts.values().stream().mapToLong(state -> state.arrivingRows).sum();
     }
 
-    void employ(TaskAttemptState worker, AssignedSlice next) {
-        of(worker.attempt).decliningMillis = 0;
-        worker.fetching = worker.lastLot() != next.lot();
-        worker.taken.add(next);
-        worker.sinceMillis = cluster.millis();
-        employed.add(worker.attempt.task());
+    void recordAssignment(TaskAttemptState state, AssignedSlice next) {
+        of(state.attempt).decliningMillis = 0;
+        state.fetching = state.lastGroup() != next.group();
+        state.taken.add(next);
+        state.sinceMillis = cluster.millis();
+        tasksWithWork.add(state.attempt.task());
     }
 
-    /** Declining waits for a slot on the right executor. */
-    boolean mayDecline(TaskAttemptState worker) {
-        if (employed.contains(worker.attempt.task())) {
+    /** Whether the attempt may give its slot back, so that the partition waits for a slot on the right executor. */
+    boolean mayDecline(TaskAttemptState state) {
+        if (tasksWithWork.contains(state.attempt.task())) {
             return false;
         }
-        OutputPartition seat = of(worker.attempt);
-        seat.decliningMillis = seat.decliningMillis == 0 ? cluster.millis() : seat.decliningMillis;
-        return cluster.millis() - seat.decliningMillis < PATIENCE_MILLIS;
+        OutputPartition partition = of(state.attempt);
+        partition.decliningMillis = partition.decliningMillis == 0 ? cluster.millis() : partition.decliningMillis;
+        return cluster.millis() - partition.decliningMillis < DECLINE_TIMEOUT_MILLIS;
     }
 
-    SchedulerReply decline(TaskAttemptState worker) {
-        dismiss(worker);
+    SchedulerReply decline(TaskAttemptState state) {
+        dismiss(state);
         return new SchedulerReply.Decline();
     }
 
-    SchedulerReply seal(TaskAttemptState worker) {
-        OutputPartition seat = of(worker.attempt);
-        seat.sealed = worker.taken;
-        seat.sealedRows = seat.lots().mapToLong(FetchGroup::rows).sum();
-        seat.sealer = worker.attempt;
-        unsealed--;
-        dismiss(worker);
+    SchedulerReply commit(TaskAttemptState state) {
+        OutputPartition partition = of(state.attempt);
+        partition.committed = state.taken;
+        partition.committedRows = partition.groups().mapToLong(FetchGroup::rows).sum();
+        partition.committer = state.attempt;
+        uncommitted--;
+        dismiss(state);
         return new SchedulerReply.Done();
     }
 
     /** The attempt will not ask again. */
-    void dismiss(TaskAttemptState worker) {
-        workers.remove(worker.attempt);
-        OutputPartition seat = of(worker.attempt);
-        seat.owner = seat.owner == worker ? null : seat.owner;
+    void dismiss(TaskAttemptState state) {
+        attempts.remove(state.attempt);
+        OutputPartition partition = of(state.attempt);
+        partition.owner = partition.owner == state ? null : partition.owner;
     }
 }

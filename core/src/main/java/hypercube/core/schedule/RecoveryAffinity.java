@@ -8,98 +8,108 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Where work must be redone when the slack is too small for it to go anywhere: on a <i>keeper</i>, which still has the
- * tiles, or else on the <i>heir</i>, the one executor that redoes all that was lost, so that no lot is fetched twice.
+ * Decides where work must be redone when the retry budget is too small to let it go anywhere. It goes to a
+ * <i>holder</i>, an executor that still has the tiles. Failing that it goes to the <i>recovery executor</i>, which
+ * alone redoes all that was lost, so that no group is fetched again more than once.
  */
 final class RecoveryAffinity {
     private final JoinStageScheduler.ClusterView cluster;
-    private final RetryBudget slack;
-    private final ClusterMembership roster;
-    private String heir;
+    private final RetryBudget budget;
+    private final ClusterMembership membership;
+    private String recoveryExecutor;
 
-    RecoveryAffinity(JoinStageScheduler.ClusterView cluster, RetryBudget slack, ClusterMembership roster) {
+    RecoveryAffinity(JoinStageScheduler.ClusterView cluster, RetryBudget budget, ClusterMembership membership) {
         this.cluster = cluster;
-        this.slack = slack;
-        this.roster = roster;
+        this.budget = budget;
+        this.membership = membership;
     }
 
-    boolean isHeir(TaskAttemptState worker) {
-        return worker.executor().equals(heir);
+    boolean isRecoveryExecutor(TaskAttemptState state) {
+        return state.executor().equals(recoveryExecutor);
     }
 
-    boolean isHere(FetchGroup lot, TaskAttemptState worker) {
-        return of(lot, worker).filter(worker.executor()::equals).isPresent();
+    boolean isHere(FetchGroup group, TaskAttemptState state) {
+        return of(group, state).filter(state.executor()::equals).isPresent();
     }
 
-    /** Whether the lot's waiting slices are bound to another executor. */
-    boolean isElsewhere(FetchGroup lot, TaskAttemptState worker) {
-        return differs(of(lot, worker), worker);
+    /** Whether the group's waiting slices are bound to another executor. */
+    boolean isElsewhere(FetchGroup group, TaskAttemptState state) {
+        return differs(of(group, state), state);
     }
 
-    /** Whether the sealed seat must be repeated on another executor. */
-    boolean isElsewhere(OutputPartition seat, TaskAttemptState worker, Set<Integer> held) {
-        List<FetchGroup> lots =
-                seat.lots().sorted(Comparator.comparingLong(lot -> -lot.rows())).toList();
-        long rows = lots.stream()
-                .filter(lot -> !held.contains(lot.id))
+    /** Whether the committed partition must be repeated on another executor. */
+    boolean isElsewhere(OutputPartition partition, TaskAttemptState state, Set<Integer> held) {
+        List<FetchGroup> groups = partition
+                .groups()
+                .sorted(Comparator.comparingLong(group -> -group.rows()))
+                .toList();
+        long rows = groups.stream()
+                .filter(group -> !held.contains(group.id))
                 .mapToLong(FetchGroup::rows)
                 .sum();
-        boolean orphaned = !cluster.executors().contains(seat.sealer.executor());
-        long affordable = slack.forHelpFrom(worker.executor()) - slack.seats().orphanedRows();
+        boolean orphaned = !cluster.executors().contains(partition.committer.executor());
+        long affordable =
+                budget.forHelpFrom(state.executor()) - budget.partitions().orphanedRows();
         if (rows == 0 || orphaned && rows <= affordable) {
             return false;
         }
-        Optional<String> home = lots.stream()
-                .flatMap(lot -> keeper(lot, worker).stream())
+        Optional<String> required = groups.stream()
+                .flatMap(group -> holder(group, state).stream())
                 .findFirst()
-                .or(() -> orphaned ? heir(worker) : Optional.empty());
-        return home.isPresent() ? differs(home, worker) : roster.doubts(worker.executor());
+                .or(() -> orphaned ? recoveryExecutor(state) : Optional.empty());
+        return required.isPresent() ? differs(required, state) : membership.distrusts(state.executor());
     }
 
-    /** A seat that has begun cannot move, so the last fresh ones are kept for the executors that lots are bound to. */
-    boolean needSeatOf(TaskAttemptState worker) {
-        if (!worker.taken.isEmpty()) {
+    /**
+     * A task cannot change executor once it has produced rows, and some lost work may be redone on only one executor.
+     * So enough unstarted partitions are kept for those executors. Returns whether this attempt's partition is one.
+     */
+    boolean mustKeepPartitionOf(TaskAttemptState state) {
+        if (!state.taken.isEmpty()) {
             return false;
         }
-        Set<String> wanted = slack.lots().unattended().stream()
-                .flatMap(lot -> of(lot, worker).stream())
+        Set<String> wanted = budget.groups().unattended().stream()
+                .flatMap(group -> of(group, state).stream())
                 .collect(toSet());
         return !wanted.isEmpty()
-                && !wanted.contains(worker.executor())
-                && slack.seats().fresh() <= wanted.size();
+                && !wanted.contains(state.executor())
+                && budget.partitions().unstarted() <= wanted.size();
     }
 
-    /** A living executor that has the lot, and the worker's own if it is one. */
-    private Optional<String> keeper(FetchGroup lot, TaskAttemptState worker) {
-        return lot.keepers.contains(worker.executor())
-                ? Optional.of(worker.executor())
-                : lot.keepers.stream()
+    /** A living executor that holds the group. The attempt's own is preferred. */
+    private Optional<String> holder(FetchGroup group, TaskAttemptState state) {
+        return group.holders.contains(state.executor())
+                ? Optional.of(state.executor())
+                : group.holders.stream()
                         .filter(other -> cluster.executors().contains(other))
                         .findFirst();
     }
 
-    private Optional<String> of(FetchGroup lot, TaskAttemptState worker) {
-        if (!lot.fetched) {
+    private Optional<String> of(FetchGroup group, TaskAttemptState state) {
+        if (!group.fetched) {
             return Optional.empty();
         }
-        Optional<String> keeper = keeper(lot, worker);
-        return keeper.isEmpty()
-                ? heir(worker)
-                : keeper.filter(any -> !slack.coversAnyLoss() || !slack.covers(worker.executor(), lot));
+        Optional<String> holder = holder(group, state);
+        return holder.isEmpty()
+                ? recoveryExecutor(state)
+                : holder.filter(any -> !budget.coversAnyLoss() || !budget.covers(state.executor(), group));
     }
 
-    /** Empty while none is needed. The first to ask becomes it, unless it may be the lost machine come back. */
-    private Optional<String> heir(TaskAttemptState worker) {
-        if (slack.afterOrphans() >= 0) {
+    /**
+     * The recovery executor, or empty while none is needed. The first executor to ask becomes it, unless that may be
+     * the lost machine come back.
+     */
+    private Optional<String> recoveryExecutor(TaskAttemptState state) {
+        if (budget.afterOrphans() >= 0) {
             return Optional.empty();
         }
-        if (heir == null || !cluster.executors().contains(heir)) {
-            heir = roster.insteadOf(worker.executor());
+        if (recoveryExecutor == null || !cluster.executors().contains(recoveryExecutor)) {
+            recoveryExecutor = membership.insteadOf(state.executor());
         }
-        return Optional.of(heir);
+        return Optional.of(recoveryExecutor);
     }
 
-    private static boolean differs(Optional<String> home, TaskAttemptState worker) {
-        return home.filter(executor -> !executor.equals(worker.executor())).isPresent();
+    private static boolean differs(Optional<String> required, TaskAttemptState state) {
+        return required.filter(executor -> !executor.equals(state.executor())).isPresent();
     }
 }

@@ -1,9 +1,15 @@
 package hypercube.core.schedule;
 
-/** What may be fetched beyond the plan, and how much of that each purpose may have while a loss stays covered. */
+/**
+ * The rows that may be fetched beyond the plan without breaking the promise of 1.5 times the estimate. It decides how
+ * many of them each purpose may use, so that enough remain to recover from the loss of an executor.
+ */
 record RetryBudget(
-        ShuffleAccounting ledger, FetchGroupQueue lots, OutputPartitionTracker seats, ClusterMembership roster) {
-    /** What speed alone may add to the estimate. */
+        ShuffleAccounting accounting,
+        FetchGroupQueue groups,
+        OutputPartitionTracker partitions,
+        ClusterMembership membership) {
+    /** The fraction of the estimate that may be fetched merely to finish sooner. */
     private static final double SPARE = 0.08;
 
     /** The same, together with what a loss has cost. The rest is left for further losses. */
@@ -15,43 +21,49 @@ record RetryBudget(
     /** Cutting a cell for a handful of survivors fetches it about this many more times. */
     private static final int SHARING_COPIES = 3;
 
-    /** What may be fetched beyond what is already owed. */
+    /** The rows that may be fetched beyond those which the waiting groups need. */
     long rows() {
-        return ledger.left() - lots.owedRows();
+        return accounting.left() - groups.owedRows();
     }
 
-    /** What is left if each seat that was sealed on a lost executor fetches its lots for itself. */
+    /** What is left if each partition that was committed on a lost executor fetches its groups for itself. */
     long afterOrphans() {
-        return rows() - seats.orphanedRows();
+        return rows() - partitions.orphanedRows();
     }
 
-    /** What may yet be fetched for speed alone. */
+    /** The rows that may still be fetched merely to finish sooner. */
     long spare() {
-        double spare = roster.hasLost() ? SPARE_AFTER_LOSS : SPARE;
-        return (long) ((1 + spare) * ledger.estimate()) - ledger.rows() - lots.owedRows();
+        double spare = membership.hasLost() ? SPARE_AFTER_LOSS : SPARE;
+        return (long) ((1 + spare) * accounting.estimate()) - accounting.rows() - groups.owedRows();
     }
 
-    /** What leaves the loss of any executor covered. */
+    /** The rows that can be spent while enough remain to recover from the loss of any one executor. */
     long beyondCover() {
-        return afterOrphans() - costOfLosing(ledger.largestExposure());
+        return afterOrphans() - costOfLosing(accounting.largestExposure());
     }
 
-    /** After a loss, a small cluster gives up the cover for a second, since one survivor alone would take too long. */
+    /**
+     * The rows that may be spent on cutting up a lost group. A small cluster gives up its cover for a second loss here,
+     * since one survivor alone would take too long.
+     */
     long forCutting(FetchGroup lost) {
-        long cushion = Math.max(ledger.largestExposure() / 4, costOfLosing(0));
+        long cushion = Math.max(accounting.largestExposure() / 4, costOfLosing(0));
         return Math.max(beyondCover(), Math.min(afterOrphans() - cushion, SHARING_COPIES * lost.rows()));
     }
 
-    /** Losing any executor must stay covered, and so must losing the helper with what it is about to fetch. */
+    /**
+     * The rows that this executor may fetch to help another. The loss of any executor must stay covered, including that
+     * of the helper with what it is about to fetch.
+     */
     long forHelpFrom(String executor) {
         return Math.min(
-                rows() - costOfLosing(ledger.largestExposure()),
-                (rows() - costOfLosing(ledger.exposure(executor))) / 2);
+                rows() - costOfLosing(accounting.largestExposure()),
+                (rows() - costOfLosing(accounting.exposure(executor))) / 2);
     }
 
-    /** Whether the executor could still be lost after fetching the lot. */
-    boolean covers(String executor, FetchGroup lot) {
-        return costOfLosing(ledger.exposure(executor) + lot.rows()) <= rows();
+    /** Whether the executor could be lost without exhausting the budget, after it has fetched the group. */
+    boolean covers(String executor, FetchGroup group) {
+        return costOfLosing(accounting.exposure(executor) + group.rows()) <= rows();
     }
 
     boolean coversAnyLoss() {
@@ -59,15 +71,16 @@ record RetryBudget(
     }
 
     /**
-     * Whether its executor should hold on to the lot until the query ends. The host may ask for a living executor's
-     * output again, on the word of one that could not reach it, and that must then cost no row.
+     * Whether its executor should hold on to the group until the query ends. The host may ask for a living executor's
+     * output again, because another executor reported that it could not reach it. Making that output again must then
+     * fetch no row.
      */
-    boolean isWorthKeeping(FetchGroup lot) {
-        return JoinStageScheduler.MOST_KEPT_CELLS * lots.cellRows()[lot.cell] > ledger.estimate()
-                && OUTPUTS_IN_DOUBT * ledger.mostAtStake() > rows();
+    boolean isWorthKeeping(FetchGroup group) {
+        return JoinStageScheduler.MOST_KEPT_CELLS * groups.cellRows()[group.cell] > accounting.estimate()
+                && OUTPUTS_IN_DOUBT * accounting.mostAtStake() > rows();
     }
 
     private long costOfLosing(long exposure) {
-        return ledger.costOfLosing(exposure, lots.owedRows() + seats.arrivingRows());
+        return accounting.costOfLosing(exposure, groups.owedRows() + partitions.arrivingRows());
     }
 }

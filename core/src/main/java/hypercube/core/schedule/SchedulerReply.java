@@ -4,13 +4,13 @@ import hypercube.core.shuffle.FetchManifest;
 import hypercube.core.shuffle.Slice;
 import java.io.Serializable;
 
-/** What an attempt is told when it asks for work. */
+/** What the {@link JoinStageScheduler} tells an attempt when it asks for work. */
 public sealed interface SchedulerReply extends Serializable {
     /**
-     * @param manifest what to fetch, which is hereby granted; null if the executor holds the lot already
-     * @param keep whether the executor should hold on to the lot when its tasks have left it
+     * @param manifest what to fetch, which is hereby granted; null if the executor holds the group already
+     * @param keep whether the executor should hold on to the group when its tasks have left it
      */
-    record Work(Slice slice, int lot, FetchManifest manifest, boolean keep) implements SchedulerReply {}
+    record Work(Slice slice, int group, FetchManifest manifest, boolean keep) implements SchedulerReply {}
 
     record Wait(long millis) implements SchedulerReply {}
 

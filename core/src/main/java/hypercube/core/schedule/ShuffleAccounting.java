@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Counts rows as their fetch is granted, since a dead executor reports nothing, and holds them against the estimate. */
+/**
+ * Counts the rows that a round shuffles, and enforces the limit of 1.5 times the estimate. Rows are counted when their
+ * fetch is granted, since a dead executor reports nothing.
+ */
 final class ShuffleAccounting {
     private static final double PROMISE = 1.5;
 
@@ -44,12 +47,12 @@ final class ShuffleAccounting {
         return bytes;
     }
 
-    /** What may yet be granted. */
+    /** The rows that may still be granted. */
     long left() {
         return limit - rows;
     }
 
-    /** What an executor has fetched. */
+    /** The rows that an executor has fetched. */
     long exposure(String executor) {
         return byExecutor.getOrDefault(executor, 0L);
     }
@@ -63,12 +66,15 @@ final class ShuffleAccounting {
         return byExecutor.values().stream().mapToLong(some -> some).max().orElse(0);
     }
 
-    /** What one executor has, or may come to have. */
+    /** The most rows that one executor holds, or may come to hold. */
     long mostAtStake() {
         return Math.max(unavoidableExposure, largestExposure());
     }
 
-    /** An executor's own lots, and its part of the others' fetches among those {@code yetToArrive}. */
+    /**
+     * The rows that losing an executor would cost: its own, and its part of the others' fetches among those
+     * {@code yetToArrive}.
+     */
     long costOfLosing(long exposure, long yetToArrive) {
         return exposure + (long) (breakableShare * Math.max(0, Math.min(plannedRows - exposure, yetToArrive)));
     }
@@ -82,17 +88,20 @@ final class ShuffleAccounting {
         byExecutor.merge(executor, moreRows, Long::sum);
     }
 
-    /** Running a finished join again is another query, and no part of this one's promise. */
+    /**
+     * Raises the limit for a repeat of a finished join. That belongs to another query, and is no part of this one's
+     * promise.
+     */
     void allow(FetchManifest again) {
         limit += again.rows();
     }
 
-    /** Likewise for a run that follows one which failed or was cancelled. It has the whole of the slack again. */
+    /** Restores the whole retry budget, for a run that follows one which failed or was cancelled. */
     void renew() {
         limit = rows + (long) (PROMISE * estimate);
     }
 
-    /** Forgets what the others have fetched, and returns them. */
+    /** Forgets what the executors that are no longer alive had fetched, and returns those executors. */
     List<String> retain(Set<String> living) {
         List<String> lost = exposed().stream()
                 .filter(executor -> !living.contains(executor))

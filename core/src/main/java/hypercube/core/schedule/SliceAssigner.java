@@ -4,174 +4,190 @@ import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
 
-/** Chooses an attempt's next slice, and charges the ledger for what that fetches. It may also have the attempt go elsewhere. */
+/**
+ * Chooses an attempt's next slice, and charges what that fetches to the {@link ShuffleAccounting}. It may also tell the
+ * attempt to decline, so that it is started on another executor.
+ */
 final class SliceAssigner {
     /** A wave of cells is the last if it has work for at most one attempt in this many. */
     private static final int LAST_WAVE = 6;
 
     private final JoinStageScheduler.ClusterView cluster;
-    private final RetryBudget slack;
-    private final ShuffleAccounting ledger;
-    private final FetchGroupQueue lots;
-    private final OutputPartitionTracker seats;
-    private final SpeculationPolicy pace;
+    private final RetryBudget budget;
+    private final ShuffleAccounting accounting;
+    private final FetchGroupQueue groups;
+    private final OutputPartitionTracker partitions;
+    private final SpeculationPolicy speculation;
     private final JoinEventLog events;
-    private final ExposureLimit spread;
-    private final RecoveryAffinity homes;
+    private final ExposureLimit exposureLimit;
+    private final RecoveryAffinity affinity;
 
     SliceAssigner(
-            JoinStageScheduler.ClusterView cluster, RetryBudget slack, SpeculationPolicy pace, JoinEventLog events) {
+            JoinStageScheduler.ClusterView cluster,
+            RetryBudget budget,
+            SpeculationPolicy speculation,
+            JoinEventLog events) {
         this.cluster = cluster;
-        this.slack = slack;
-        this.ledger = slack.ledger();
-        this.lots = slack.lots();
-        this.seats = slack.seats();
-        this.pace = pace;
+        this.budget = budget;
+        this.accounting = budget.accounting();
+        this.groups = budget.groups();
+        this.partitions = budget.partitions();
+        this.speculation = speculation;
         this.events = events;
-        this.spread = new ExposureLimit(cluster, slack, slack.roster());
-        this.homes = new RecoveryAffinity(cluster, slack, slack.roster());
+        this.exposureLimit = new ExposureLimit(cluster, budget, budget.membership());
+        this.affinity = new RecoveryAffinity(cluster, budget, budget.membership());
     }
 
-    /** For the owner of an open seat: a slice whose tiles are here, else one that nobody attends, else help, else the end. */
-    SchedulerReply deal(TaskAttemptState worker, Set<Integer> held) {
-        // Its own lot comes first, since the executor drops a lot that everybody has left.
-        FetchGroup own = worker.lastLot();
+    /**
+     * Chooses work for the owner of an uncommitted partition. It prefers a slice whose tiles are on the same executor,
+     * then a group that nobody works on, then helping a group that is behind. With none of these it commits.
+     */
+    SchedulerReply assign(TaskAttemptState state, Set<Integer> held) {
+        // Its own group comes first, since the executor drops a group that everybody has left.
+        FetchGroup own = state.lastGroup();
         if (own != null && held.contains(own.id) && !own.waiting.isEmpty()) {
-            return take(worker, own, held);
+            return take(state, own, held);
         }
-        if (homes.needSeatOf(worker) && seats.mayDecline(worker)) {
-            return seats.decline(worker);
+        if (affinity.mustKeepPartitionOf(state) && partitions.mayDecline(state)) {
+            return partitions.decline(state);
         }
-        cutLastWave(worker);
-        boolean unattended = !lots.unattended().isEmpty();
+        cutLastWave(state);
+        boolean unattended = !groups.unattended().isEmpty();
         for (int id : held) {
-            if (!lots.get(id).waiting.isEmpty()) {
+            if (!groups.get(id).waiting.isEmpty()) {
                 boolean declines = unattended
-                        && lots.get(id).workers > 0
-                        && spread.needsSeatElsewhere(worker)
-                        && seats.mayDecline(worker);
-                return declines ? seats.decline(worker) : take(worker, lots.get(id), held);
+                        && groups.get(id).attempts > 0
+                        && exposureLimit.needsPartitionElsewhere(state)
+                        && partitions.mayDecline(state);
+                return declines ? partitions.decline(state) : take(state, groups.get(id), held);
             }
         }
-        return unattended ? attend(worker, held) : helpOrEnd(worker, held);
+        return unattended ? attend(state, held) : helpOrEnd(state, held);
     }
 
-    /** For an attempt at a sealed seat: the next of the same slices. */
-    SchedulerReply repeat(TaskAttemptState worker, OutputPartition seat, Set<Integer> held) {
-        boolean askedAgain = seat.sealer.execution() != worker.attempt.execution();
-        if (worker.taken.size() == seat.sealed.size()) {
-            seat.sealer = askedAgain ? seat.sealer : worker.attempt;
-            seats.dismiss(worker);
+    /** Gives an attempt at a committed partition the next of the same slices. */
+    SchedulerReply repeat(TaskAttemptState state, OutputPartition partition, Set<Integer> held) {
+        boolean askedAgain = partition.committer.execution() != state.attempt.execution();
+        if (state.taken.size() == partition.committed.size()) {
+            partition.committer = askedAgain ? partition.committer : state.attempt;
+            partitions.dismiss(state);
             return new SchedulerReply.Done();
         }
-        AssignedSlice next = seat.sealed.get(worker.taken.size());
-        FetchGroup lot = next.lot();
+        AssignedSlice next = partition.committed.get(state.taken.size());
+        FetchGroup group = next.group();
         if (!askedAgain
-                && worker.taken.isEmpty()
-                && homes.isElsewhere(seat, worker, held)
-                && seats.mayDecline(worker)) {
-            return seats.decline(worker);
+                && state.taken.isEmpty()
+                && affinity.isElsewhere(partition, state, held)
+                && partitions.mayDecline(state)) {
+            return partitions.decline(state);
         }
-        if (!held.contains(lot.id)) {
+        if (!held.contains(group.id)) {
             if (askedAgain) {
-                ledger.allow(lot.manifest);
+                accounting.allow(group.manifest);
             } else {
                 events.note("Executor %s joins part of cell %d again, since its output was lost"
-                        .formatted(worker.executor(), lot.cell));
+                        .formatted(state.executor(), group.cell));
             }
         }
-        return grant(worker, next, held, !askedAgain);
+        return grant(state, next, held, !askedAgain);
     }
 
-    /** Has several executors each take a part of the lot and fetch only that, if it adds no more than these rows. */
-    void cut(FetchGroup lot, long extraRows) {
-        Collection<TaskAttemptState> workers = seats.workers().values();
+    /** Has several executors each take a part of the group and fetch only that, if it adds no more than these rows. */
+    void cut(FetchGroup group, long extraRows) {
+        Collection<TaskAttemptState> attempts = partitions.attempts().values();
         int takers = (int)
-                workers.stream().map(TaskAttemptState::executor).distinct().count();
-        int pieces = lots.cut(lot, extraRows, takers, workers.size() / takers);
+                attempts.stream().map(TaskAttemptState::executor).distinct().count();
+        int pieces = groups.cut(group, extraRows, takers, attempts.size() / takers);
         if (pieces > 1) {
-            events.note("Cell %d is cut into %d parts".formatted(lot.cell, pieces));
+            events.note("Cell %d is cut into %d parts".formatted(group.cell, pieces));
         }
     }
 
     /** A few cells more than there are executors, as after an early loss, would otherwise double the join's time. */
-    private void cutLastWave(TaskAttemptState worker) {
-        int left = lots.unattended().size();
+    private void cutLastWave(TaskAttemptState state) {
+        int left = groups.unattended().size();
         if (left > 0
-                && left * LAST_WAVE <= seats.workers().size()
-                && !worker.taken.isEmpty()
+                && left * LAST_WAVE <= partitions.attempts().size()
+                && !state.taken.isEmpty()
                 && cluster.hasSlotsToSpare()) {
-            FetchGroup lot = lots.unattended().iterator().next();
-            if (!lot.fetched) {
-                cut(lot, Math.min(slack.beyondCover(), slack.spare()));
+            FetchGroup group = groups.unattended().iterator().next();
+            if (!group.fetched) {
+                cut(group, Math.min(budget.beyondCover(), budget.spare()));
             }
         }
     }
 
-    private SchedulerReply attend(TaskAttemptState worker, Set<Integer> held) {
-        Optional<FetchGroup> free = lots.unattended().stream()
-                .filter(lot -> !homes.isElsewhere(lot, worker))
+    private SchedulerReply attend(TaskAttemptState state, Set<Integer> held) {
+        Optional<FetchGroup> free = groups.unattended().stream()
+                .filter(group -> !affinity.isElsewhere(group, state))
                 .findFirst();
-        FetchGroup lot = free.orElse(lots.unattended().iterator().next());
-        boolean bound = homes.isHere(lot, worker);
-        if (free.isEmpty() || !bound && (spread.needsLotElsewhere(lot, worker) || spread.needsSeatElsewhere(worker))) {
-            if (seats.mayDecline(worker)) {
-                return seats.decline(worker);
+        FetchGroup group = free.orElse(groups.unattended().iterator().next());
+        boolean bound = affinity.isHere(group, state);
+        if (free.isEmpty()
+                || !bound
+                        && (exposureLimit.needsGroupElsewhere(group, state)
+                                || exposureLimit.needsPartitionElsewhere(state))) {
+            if (partitions.mayDecline(state)) {
+                return partitions.decline(state);
             }
-            if (!worker.taken.isEmpty() && seats.unsealed() > 1) {
-                return seats.seal(worker);
+            if (!state.taken.isEmpty() && partitions.uncommitted() > 1) {
+                return partitions.commit(state);
             }
         }
-        return take(worker, lot, held);
+        return take(state, group, held);
     }
 
-    private SchedulerReply helpOrEnd(TaskAttemptState worker, Set<Integer> held) {
-        Optional<FetchGroup> behind = pace.relieve(worker.executor()).or(() -> pace.neediest(worker.executor()));
+    private SchedulerReply helpOrEnd(TaskAttemptState state, Set<Integer> held) {
+        Optional<FetchGroup> behind =
+                speculation.splitOffTail(state.executor()).or(() -> speculation.furthestBehind(state.executor()));
         if (behind.isEmpty()) {
-            return cluster.hasSlotsToSpare() && seats.othersAreWorking(worker) ? pace.waitAWhile() : seats.seal(worker);
+            return cluster.hasSlotsToSpare() && partitions.othersAreWorking(state)
+                    ? speculation.waitAWhile()
+                    : partitions.commit(state);
         }
         events.note("Executor %s helps with cell %d, which is far behind the others"
-                .formatted(worker.executor(), behind.get().cell));
-        return take(worker, behind.get(), held);
+                .formatted(state.executor(), behind.get().cell));
+        return take(state, behind.get(), held);
     }
 
-    private SchedulerReply take(TaskAttemptState worker, FetchGroup lot, Set<Integer> held) {
-        boolean keep = lot.fetched && homes.isHeir(worker) || cluster.outlivesAnExecutor() && slack.isWorthKeeping(lot);
-        SchedulerReply answer = grant(worker, new AssignedSlice(lot, lot.waiting.peek()), held, keep);
+    private SchedulerReply take(TaskAttemptState state, FetchGroup group, Set<Integer> held) {
+        boolean keep = group.fetched && affinity.isRecoveryExecutor(state)
+                || cluster.outlivesAnExecutor() && budget.isWorthKeeping(group);
+        SchedulerReply answer = grant(state, new AssignedSlice(group, group.waiting.peek()), held, keep);
         if (answer instanceof SchedulerReply.Work) {
-            lot.waiting.remove();
-            lot.workers++;
-            lot.dealtMillis = cluster.millis();
-            if (lot.first == null || !seats.workers().containsKey(lot.first.attempt)) {
-                lot.first = worker;
-                lot.startedMillis = lot.dealtMillis;
+            group.waiting.remove();
+            group.attempts++;
+            group.assignedMillis = cluster.millis();
+            if (group.first == null || !partitions.attempts().containsKey(group.first.attempt)) {
+                group.first = state;
+                group.startedMillis = group.assignedMillis;
             }
-            worker.lot = lot;
-            lots.review(lot);
+            state.group = group;
+            groups.review(group);
         }
         return answer;
     }
 
-    private SchedulerReply grant(TaskAttemptState worker, AssignedSlice next, Set<Integer> held, boolean keep) {
-        FetchGroup lot = next.lot();
-        boolean fetches = !held.contains(lot.id);
-        if (fetches && lot.rows() > ledger.left()) {
+    private SchedulerReply grant(TaskAttemptState state, AssignedSlice next, Set<Integer> held, boolean keep) {
+        FetchGroup group = next.group();
+        boolean fetches = !held.contains(group.id);
+        if (fetches && group.rows() > accounting.left()) {
             return new SchedulerReply.Exhausted(
                     ("So much work was lost that redoing it would shuffle more than 1.5 times the"
                                     + " estimate of %,d rows; %,d are shuffled so far. Run the query again.")
-                            .formatted(ledger.estimate(), ledger.rows()));
+                            .formatted(accounting.estimate(), accounting.rows()));
         }
         if (fetches) {
-            ledger.charge(worker.executor(), lot.rows(), lot.manifest.bytes());
+            accounting.charge(state.executor(), group.rows(), group.manifest.bytes());
         }
         if (keep) {
-            lot.keepers.add(worker.executor());
+            group.holders.add(state.executor());
         } else {
-            lot.keepers.remove(worker.executor());
+            group.holders.remove(state.executor());
         }
-        lot.fetched = true;
-        worker.arrivingRows = fetches ? lot.rows() : 0;
-        seats.employ(worker, next);
-        return new SchedulerReply.Work(next.slice(), lot.id, fetches ? lot.manifest : null, keep);
+        group.fetched = true;
+        state.arrivingRows = fetches ? group.rows() : 0;
+        partitions.recordAssignment(state, next);
+        return new SchedulerReply.Work(next.slice(), group.id, fetches ? group.manifest : null, keep);
     }
 }

@@ -3,10 +3,11 @@ package hypercube.core.schedule;
 import java.io.Serializable;
 
 /**
- * One try at one of the join's tasks.
+ * Identifies one attempt at one of the join's tasks.
  *
- * @param seat the task's partition, which all its attempts share
+ * @param partition of the output, which all its attempts share
  * @param serial tells attempts apart within one task, which may read several partitions
  * @param execution differs only if another reader asks for the output, and not when a lost output is made again
  */
-public record TaskAttempt(int seat, long task, String executor, long execution, long serial) implements Serializable {}
+public record TaskAttempt(int partition, long task, String executor, long execution, long serial)
+        implements Serializable {}

@@ -3,17 +3,17 @@ package hypercube.core.schedule;
 import java.util.ArrayList;
 import java.util.List;
 
-/** An attempt that has asked for work, and what it has been given. */
+/** The scheduler's record of one running attempt: the slices that it has been given, and the one that it is in. */
 final class TaskAttemptState {
     final TaskAttempt attempt;
     final List<AssignedSlice> taken = new ArrayList<>();
 
-    /** The lot of the slice that it is in, unless it only repeats that slice. */
-    FetchGroup lot;
+    /** The group of the slice that it is in, unless it only repeats that slice. */
+    FetchGroup group;
 
     long sinceMillis;
     boolean fetching;
-    /** What it was granted for the slice that it is in. */
+    /** The rows that it was allowed to fetch for its current slice. */
     long arrivingRows;
 
     boolean duplicate;
@@ -27,7 +27,7 @@ final class TaskAttemptState {
     }
 
     /** Null if it has taken nothing. */
-    FetchGroup lastLot() {
-        return taken.isEmpty() ? null : taken.get(taken.size() - 1).lot();
+    FetchGroup lastGroup() {
+        return taken.isEmpty() ? null : taken.get(taken.size() - 1).group();
     }
 }

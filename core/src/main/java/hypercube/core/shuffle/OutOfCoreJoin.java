@@ -96,7 +96,7 @@ final class OutOfCoreJoin {
             long allowance = allowance();
             var picker = new RowGatherer(cargo.columns());
             while (position < blocks.size() && (picker.size() == 0 || bytes < allowance)) {
-                join.pulse();
+                join.yieldToOthers();
                 picker.open(blocks.get(position++), atom);
                 sift(picker);
                 picker.take();

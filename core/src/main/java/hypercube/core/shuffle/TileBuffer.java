@@ -195,7 +195,7 @@ public final class TileBuffer implements AutoCloseable {
     Map<List<Integer>, UnpackedTiles> shared(List<GridRegion> regions, LocalJoin join) throws InterruptedException {
         long bytes = bytesToShare(regions);
         while (awaitRoomToShare(bytes)) {
-            join.pulse();
+            join.yieldToOthers();
         }
         synchronized (this) {
             return shared;

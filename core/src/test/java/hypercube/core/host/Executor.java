@@ -73,7 +73,7 @@ public final class Executor implements LocalJoin.Host, MemoryBudget {
     }
 
     @Override
-    public void pulse() {}
+    public void yieldToOthers() {}
 
     @Override
     public void stopIfCancelled() {}

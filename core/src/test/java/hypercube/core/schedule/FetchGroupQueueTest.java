@@ -15,7 +15,7 @@ class FetchGroupQueueTest {
     private static final int TAKERS = 2;
 
     @Test
-    void aLotThatIsTooDearToCutFinelyIsCutCoarsely() {
+    void aGroupThatIsTooCostlyToCutFinelyIsCutCoarsely() {
         long cutCoarsely = LongStream.range(0, 20)
                 .parallel()
                 .mapToObj(seed -> Shuffle.draw(new Random(WordHash.route(seed))))
@@ -26,7 +26,7 @@ class FetchGroupQueueTest {
     }
 
     @Test
-    void theLastPiecesOfALotNeedFewerRowsThanAll() {
+    void theLastPiecesOfAGroupNeedFewerRowsThanAll() {
         long cheaper = LongStream.range(0, 60)
                 .parallel()
                 .mapToObj(seed -> Shuffle.draw(new Random(WordHash.route(seed))))
@@ -37,15 +37,15 @@ class FetchGroupQueueTest {
     }
 
     private static boolean isTailCheaper(Shuffle shuffle) {
-        var lots = new FetchGroupQueue(shuffle.plan(), shuffle.totals(), 2);
-        if (lots.unattended().isEmpty()) {
+        var groups = new FetchGroupQueue(shuffle.plan(), shuffle.totals(), 2);
+        if (groups.unattended().isEmpty()) {
             return false;
         }
-        var before = shuffle.coveredOnce(waiting(lots));
-        long rows = lots.tailRows(lots.get(0), 1);
-        assertEquals(rows, lots.splitOff(lots.get(0), 1).rows());
-        assertEquals(before, shuffle.coveredOnce(waiting(lots)));
-        return rows < lots.get(0).rows();
+        var before = shuffle.coveredOnce(waiting(groups));
+        long rows = groups.tailRows(groups.get(0), 1);
+        assertEquals(rows, groups.splitOff(groups.get(0), 1).rows());
+        assertEquals(before, shuffle.coveredOnce(waiting(groups)));
+        return rows < groups.get(0).rows();
     }
 
     private static boolean isCutForOneRowLess(Shuffle shuffle) {
@@ -60,7 +60,7 @@ class FetchGroupQueueTest {
         return parts > 1;
     }
 
-    private static Stream<Slice> waiting(FetchGroupQueue lots) {
-        return lots.unattended().stream().flatMap(lot -> lot.waiting.stream());
+    private static Stream<Slice> waiting(FetchGroupQueue groups) {
+        return groups.unattended().stream().flatMap(group -> group.waiting.stream());
     }
 }

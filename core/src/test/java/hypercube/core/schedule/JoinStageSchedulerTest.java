@@ -61,15 +61,15 @@ class JoinStageSchedulerTest {
 
         void runUnexhausted() {
             run();
-            assertFalse(host.exhausted, "the slack is exhausted");
+            assertFalse(host.exhausted, "the retry budget is exhausted");
         }
 
         /** The promises that hold whatever happens. */
         void run() {
             host.run();
-            var report = host.placement.report(0, 0, Map.of());
-            assertEquals(host.fetchedRows, report.rows(), "the ledger");
-            assertTrue(host.fetchedRows <= 1.5 * host.placement.estimatedRows(), "more than 1.5 times the estimate");
+            var report = host.scheduler.report(0, 0, Map.of());
+            assertEquals(host.fetchedRows, report.rows(), "the rows accounted for");
+            assertTrue(host.fetchedRows <= 1.5 * host.scheduler.estimatedRows(), "more than 1.5 times the estimate");
             var covered = shuffle.coveredOnce(host.output());
             if (!host.exhausted && !host.isSatisfied()) {
                 var all = shuffle.plan().grid().cells().stream().map(cell -> new Slice(cell, PartRange.ALL, false));
@@ -152,11 +152,11 @@ class JoinStageSchedulerTest {
     }
 
     @Test
-    void losingOneExecutorNeverExhaustsTheSlack() {
+    void losingOneExecutorNeverExhaustsTheRetryBudget() {
         each(round -> {
             round.strike("kill", 1, () -> round.host.kill(round.random.nextLong(round.workMillis)));
             round.run();
-            assertFalse(round.host.exhausted, "the slack is exhausted");
+            assertFalse(round.host.exhausted, "the retry budget is exhausted");
         });
         assertTrue(struck.contains("kill"));
     }
@@ -173,7 +173,7 @@ class JoinStageSchedulerTest {
 
     @Test
     void norWhenOtherQueriesHoldSlotsForMinutes() {
-        each(Start.IN_COMPANY, round -> {
+        each(Start.CONCURRENT, round -> {
             round.host.crowd(120_000);
             round.host.at(20_000 + round.random.nextLong(100_000), () -> note("kill", round.host.kill(0)));
             round.runUnexhausted();
@@ -190,13 +190,13 @@ class JoinStageSchedulerTest {
         assertTrue(struck.contains("flap"));
     }
 
-    /** Lots are kept for this only where they are few. */
+    /** Groups are kept for this only where they are few. */
     @Test
     void norWhenItIsOnlySuspectedAndAccusesAnother() {
         each(round -> {
             round.run();
-            long[] cells = round.host.placement.cellRows();
-            if (Arrays.stream(cells).allMatch(rows -> rows == 0 || 16 * rows > round.host.placement.estimatedRows())) {
+            long[] cells = round.host.scheduler.cellRows();
+            if (Arrays.stream(cells).allMatch(rows -> rows == 0 || 16 * rows > round.host.scheduler.estimatedRows())) {
                 note("accusation", true);
                 round.host.accuse(round.workMillis);
                 round.runUnexhausted();
@@ -207,19 +207,19 @@ class JoinStageSchedulerTest {
 
     @Test
     void besideOtherRoundsSlowProcessorsCostATenthAtMost() {
-        each(Start.IN_COMPANY, round -> {
+        each(Start.CONCURRENT, round -> {
             round.run();
-            assertTrue(round.host.fetchedRows <= 1.1 * round.host.placement.estimatedRows());
+            assertTrue(round.host.fetchedRows <= 1.1 * round.host.scheduler.estimatedRows());
         });
     }
 
     @Test
-    void aCrawlingMachineIsHelpedAtAHigherPrice() {
-        each(Start.IN_COMPANY, round -> {
+    void aSlowMachineIsHelpedAtAHigherPrice() {
+        each(Start.CONCURRENT, round -> {
             if (round.shuffle.capacity().machines() >= 8) {
-                round.host.crawl();
+                round.host.slowDown();
                 round.runUnexhausted();
-                note("dear help", round.host.fetchedRows > 1.1 * round.host.placement.estimatedRows());
+                note("dear help", round.host.fetchedRows > 1.1 * round.host.scheduler.estimatedRows());
             }
         });
         assertTrue(struck.contains("dear help"));
@@ -248,7 +248,7 @@ class JoinStageSchedulerTest {
                                 .formatted(
                                         seed,
                                         round.shuffle.capacity(),
-                                        Arrays.toString(round.host.placement.cellRows()),
+                                        Arrays.toString(round.host.scheduler.cellRows()),
                                         failure,
                                         String.join("\n", round.host.log));
                     }

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 
-/** A simulated executor. It holds a lot while a task is in it, and afterwards only if it was told to. */
+/** A simulated executor. It holds a group while a task is in it, and afterwards only if it was told to. */
 final class Machine {
     private static final class Held {
         int users;
@@ -17,10 +17,10 @@ final class Machine {
 
     final String name;
     private final int slowness;
-    private final Map<Integer, Held> lots = new HashMap<>();
+    private final Map<Integer, Held> groups = new HashMap<>();
 
     int freeSlots;
-    boolean crawls;
+    boolean isSlow;
 
     /** Its tasks make no step before this. */
     long frozenUntilMillis;
@@ -35,33 +35,33 @@ final class Machine {
     }
 
     int slowness() {
-        return crawls ? 20 : slowness;
+        return isSlow ? 20 : slowness;
     }
 
     /** In any order, as a host may give them. */
     Set<Integer> held(Random random) {
-        var held = new ArrayList<>(lots.keySet());
+        var held = new ArrayList<>(groups.keySet());
         Collections.shuffle(held, random);
         return new LinkedHashSet<>(held);
     }
 
     void enter(SchedulerReply.Work work) {
-        if (lots.containsKey(work.lot()) == (work.manifest() != null)) {
-            throw new AssertionError("A lot must be granted just when it is not held: " + work);
+        if (groups.containsKey(work.group()) == (work.manifest() != null)) {
+            throw new AssertionError("A group must be granted just when it is not held: " + work);
         }
-        Held held = lots.computeIfAbsent(work.lot(), lot -> new Held());
+        Held held = groups.computeIfAbsent(work.group(), group -> new Held());
         held.users++;
         held.keep = work.keep();
     }
 
-    void leave(int lot) {
-        if (--lots.get(lot).users == 0 && !lots.get(lot).keep) {
-            lots.remove(lot);
+    void leave(int group) {
+        if (--groups.get(group).users == 0 && !groups.get(group).keep) {
+            groups.remove(group);
         }
     }
 
-    void abandon(int lot) {
-        lots.get(lot).keep = true;
-        leave(lot);
+    void abandon(int group) {
+        groups.get(group).keep = true;
+        leave(group);
     }
 }

@@ -23,7 +23,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A real plan with its mappers' real counts, ready to be placed. */
+/** A real plan with its mappers' real counts, ready to be scheduled. */
 record Shuffle(ClusterCapacity capacity, GridPlan plan, TileTotals totals) {
     /** Empty if the query has nothing to join. */
     static Optional<Shuffle> draw(Random random) {
@@ -35,13 +35,14 @@ record Shuffle(ClusterCapacity capacity, GridPlan plan, TileTotals totals) {
                 random.nextInt(3) == 0 ? 8 : 1);
         Problem problem = RandomProblem.of(Graph.values()[random.nextInt(Graph.values().length)], 3000, random);
         var splits = new Splits(problem, 1, InputChunk::compacted, random);
-        var survey = new StatisticsCollector(problem.query(), splits, capacity.nominalWorkers());
-        if (survey.isEmpty()) {
+        var statistics = new StatisticsCollector(problem.query(), splits, capacity.nominalWorkers());
+        if (statistics.isEmpty()) {
             return Optional.empty();
         }
         // Only an eager plan refines so few rows.
-        var means = new OptimizerFeatures(true, true, true, capacity.workers().isPresent() && random.nextBoolean());
-        GridPlan plan = new GridPlanner(survey.query(), survey.profiles(), means, capacity).plan();
+        var features =
+                new OptimizerFeatures(true, true, true, capacity.workers().isPresent() && random.nextBoolean());
+        GridPlan plan = new GridPlanner(statistics.query(), statistics.profiles(), features, capacity).plan();
         TileTotals totals =
                 splits.map(plan.grid().routing(), 4096, rows -> rows).totals();
         return Optional.of(new Shuffle(capacity, plan, totals));
@@ -66,7 +67,7 @@ record Shuffle(ClusterCapacity capacity, GridPlan plan, TileTotals totals) {
     Map<List<Integer>, BitSet> coveredOnce(Stream<Slice> slices) {
         Map<List<Integer>, BitSet> covered = new HashMap<>();
         slices.forEach(slice -> regions(slice.cell()).forEach(region -> {
-            BitSet parts = covered.computeIfAbsent(region, fresh -> new BitSet());
+            BitSet parts = covered.computeIfAbsent(region, unstarted -> new BitSet());
             if (!parts.get(slice.parts().from(), slice.parts().to()).isEmpty()) {
                 throw new AssertionError("%s of region %s are in the output twice".formatted(slice.parts(), region));
             }

@@ -19,18 +19,18 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A host for one {@link JoinStageScheduler}, on a simulated clock. Like Spark, it starts a task for each seat wherever it likes,
- * starts another if that one ends badly, and takes the output of the first that ends well.
+ * A host for one {@link JoinStageScheduler}, on a simulated clock. Like Spark, it starts a task for each partition
+ * wherever it likes, starts another if that one ends badly, and takes the output of the first that ends well.
  */
 final class Simulation implements JoinStageScheduler.ClusterView {
     private static final long HANG_MILLIS = 3_600_000;
     private static final long OFFER_MILLIS = 20;
 
-    /** What is so when the round is placed. */
+    /** What is so when the round is scheduled. */
     enum Start {
         PLAIN,
         /** Beside other rounds. */
-        IN_COMPANY,
+        CONCURRENT,
         /** The host counted its slots when it had two machines at most. */
         WITH_LATE_MACHINES,
         /** A lost machine's map outputs break off the fetches that are under way. */
@@ -54,7 +54,7 @@ final class Simulation implements JoinStageScheduler.ClusterView {
         }
     }
 
-    final JoinStageScheduler placement;
+    final JoinStageScheduler scheduler;
     final List<String> log = new ArrayList<>();
     long fetchedRows;
     int declines;
@@ -80,26 +80,27 @@ final class Simulation implements JoinStageScheduler.ClusterView {
         this.start = start;
         this.shuffle = shuffle;
         this.random = random;
-        this.lingers = random.nextBoolean() && start != Start.IN_COMPANY;
+        this.lingers = random.nextBoolean() && start != Start.CONCURRENT;
         int count = shuffle.capacity().machines();
         int cores = shuffle.capacity().cores();
         IntStream.range(0, count)
                 .forEach(i -> machines.add(new Machine("m" + i, cores, random.nextInt(10) == 0 ? 4 : 1)));
-        int fewestSeats = Math.min(3, count);
-        int seats = random.nextBoolean() ? count * cores : Math.max(fewestSeats, random.nextInt(count * cores));
+        int fewestPartitions = Math.min(3, count);
+        int partitions =
+                random.nextBoolean() ? count * cores : Math.max(fewestPartitions, random.nextInt(count * cores));
         int counted = start == Start.WITH_LATE_MACHINES ? Math.min(2, count) : count;
-        var terms = new SchedulingOptions(
-                1 << random.nextInt(5), Math.min(seats, counted * cores), counted, breakableShare());
-        this.placement = new JoinStageScheduler(shuffle.plan(), shuffle.totals(), terms, this);
+        var options = new SchedulingOptions(
+                1 << random.nextInt(5), Math.min(partitions, counted * cores), counted, breakableShare());
+        this.scheduler = new JoinStageScheduler(shuffle.plan(), shuffle.totals(), options, this);
         long work =
                 shuffle.plan().grid().cells().stream().mapToLong(shuffle::work).sum();
-        this.millisPerRow = (double) workMillis * placement.seats() / Math.max(1, work);
+        this.millisPerRow = (double) workMillis * scheduler.partitions() / Math.max(1, work);
     }
 
-    /** Until every seat's output is accepted, or the slack is exhausted. */
+    /** Until every partition's output is accepted, or the retry budget is exhausted. */
     void run() {
         at(now, this::offerSlots);
-        while (accepted.size() < placement.seats() && !exhausted) {
+        while (accepted.size() < scheduler.partitions() && !exhausted) {
             Event next = events.remove();
             now = next.millis;
             next.action.run();
@@ -157,8 +158,8 @@ final class Simulation implements JoinStageScheduler.ClusterView {
     }
 
     /** The first machine takes twenty times as long, and the host knows it. */
-    void crawl() {
-        machines.get(0).crawls = true;
+    void slowDown() {
+        machines.get(0).isSlow = true;
     }
 
     boolean kill(long patienceMillis) {
@@ -208,7 +209,9 @@ final class Simulation implements JoinStageScheduler.ClusterView {
     }
 
     boolean duplicateAttempt() {
-        return any(running.values()).map(task -> start(task.attempt.seat())).orElse(false);
+        return any(running.values())
+                .map(task -> start(task.attempt.partition()))
+                .orElse(false);
     }
 
     boolean loseOutput() {
@@ -218,8 +221,8 @@ final class Simulation implements JoinStageScheduler.ClusterView {
     boolean damageFetch() {
         Optional<Task> victim =
                 any(running.values().stream().filter(task -> task.work != null).toList());
-        long rows = random.nextLong(1 + placement.estimatedRows() / 10);
-        boolean granted = victim.isPresent() && placement.refetch(victim.get().machine.name, rows, 0);
+        long rows = random.nextLong(1 + scheduler.estimatedRows() / 10);
+        boolean granted = victim.isPresent() && scheduler.refetch(victim.get().machine.name, rows, 0);
         fetchedRows += granted ? rows : 0;
         return granted;
     }
@@ -250,13 +253,13 @@ final class Simulation implements JoinStageScheduler.ClusterView {
     }
 
     @Override
-    public boolean hasHadCompany() {
-        return start == Start.IN_COMPANY;
+    public boolean hasRunConcurrently() {
+        return start == Start.CONCURRENT;
     }
 
     @Override
-    public boolean crawls(String executor) {
-        return machines.stream().anyMatch(machine -> machine.name.equals(executor) && machine.crawls);
+    public boolean isSlow(String executor) {
+        return machines.stream().anyMatch(machine -> machine.name.equals(executor) && machine.isSlow);
     }
 
     private double breakableShare() {
@@ -269,7 +272,7 @@ final class Simulation implements JoinStageScheduler.ClusterView {
             long rows = now < task.fetchedMillis
                     ? (long) (breakableShare() * task.work.manifest().rows())
                     : 0;
-            boolean granted = rows == 0 || placement.refetch(task.machine.name, rows, 0);
+            boolean granted = rows == 0 || scheduler.refetch(task.machine.name, rows, 0);
             fetchedRows += granted ? rows : 0;
             exhausted |= !granted;
         }
@@ -288,18 +291,18 @@ final class Simulation implements JoinStageScheduler.ClusterView {
 
     private void offerSlots() {
         Set<Integer> started =
-                running.values().stream().map(task -> task.attempt.seat()).collect(toSet());
-        IntStream.range(0, placement.seats())
-                .filter(seat -> !started.contains(seat) && !accepted.containsKey(seat))
+                running.values().stream().map(task -> task.attempt.partition()).collect(toSet());
+        IntStream.range(0, scheduler.partitions())
+                .filter(partition -> !started.contains(partition) && !accepted.containsKey(partition))
                 .forEach(this::start);
         at(now + OFFER_MILLIS, this::offerSlots);
     }
 
-    private boolean start(int seat) {
+    private boolean start(int partition) {
         var free = machines.stream().filter(machine -> machine.freeSlots > 0 && machine.busyUntilMillis <= now);
         Optional<Machine> chosen = any(free.toList());
         chosen.ifPresent(machine -> {
-            var task = new Task(new TaskAttempt(seat, serials++, machine.name, execution, 0), machine);
+            var task = new Task(new TaskAttempt(partition, serials++, machine.name, execution, 0), machine);
             machine.freeSlots--;
             running.put(task.attempt.task(), task);
             stepAfter(random.nextInt(30), task);
@@ -317,9 +320,9 @@ final class Simulation implements JoinStageScheduler.ClusterView {
         } else if (task.doomed) {
             fail(task);
         } else if (task.satisfied) {
-            log.add("%d: seat %d stops early".formatted(now, task.attempt.seat()));
-            task.machine.leave(task.work.lot());
-            placement.stoppedEarly(task.attempt);
+            log.add("%d: partition %d stops early".formatted(now, task.attempt.partition()));
+            task.machine.leave(task.work.group());
+            scheduler.stoppedEarly(task.attempt);
             succeed(task);
         } else {
             claim(task);
@@ -328,24 +331,25 @@ final class Simulation implements JoinStageScheduler.ClusterView {
 
     private void claim(Task task) {
         lateClaims += running.containsKey(task.attempt.task()) ? 0 : 1;
-        SchedulerReply answer = placement.claim(task.attempt, task.machine.held(random));
+        SchedulerReply answer = scheduler.claim(task.attempt, task.machine.held(random));
         SchedulerReply.Work last = task.work;
         task.work = null;
         if (answer instanceof SchedulerReply.Work work) {
             begin(task, work);
         }
         if (last != null) {
-            task.machine.leave(last.lot());
+            task.machine.leave(last.group());
         }
         if (answer instanceof SchedulerReply.Wait pause) {
             stepAfter(pause.millis(), task);
         } else if (answer instanceof SchedulerReply.Done) {
-            log.add("%d: seat %d is done on %s".formatted(now, task.attempt.seat(), task.machine.name));
+            log.add("%d: partition %d is done on %s".formatted(now, task.attempt.partition(), task.machine.name));
             // The consumer has work of its own to finish, in which anything may happen.
             at(now + random.nextInt(50), () -> commit(task));
         } else if (!(answer instanceof SchedulerReply.Work)) {
             if (answer instanceof SchedulerReply.Exhausted) {
-                log.add("%d: seat %d on %s is refused".formatted(now, task.attempt.seat(), task.machine.name));
+                log.add("%d: partition %d on %s is refused"
+                        .formatted(now, task.attempt.partition(), task.machine.name));
             }
             declines += answer instanceof SchedulerReply.Decline ? 1 : 0;
             exhausted |= answer instanceof SchedulerReply.Exhausted && running.containsKey(task.attempt.task());
@@ -360,8 +364,8 @@ final class Simulation implements JoinStageScheduler.ClusterView {
         long fetched = work.manifest() == null ? 0 : work.manifest().rows();
         fetchedRows += fetched;
         if (work.manifest() != null) {
-            log.add("%d: seat %d on %s fetches lot %d of %d rows"
-                    .formatted(now, task.attempt.seat(), task.machine.name, work.lot(), fetched));
+            log.add("%d: partition %d on %s fetches group %d of %d rows"
+                    .formatted(now, task.attempt.partition(), task.machine.name, work.group(), fetched));
         }
         double share =
                 (double) (work.slice().parts().to() - work.slice().parts().from()) / PartRange.COUNT;
@@ -383,19 +387,19 @@ final class Simulation implements JoinStageScheduler.ClusterView {
 
     private void fail(Task task) {
         if (task.work != null) {
-            log.add("%d: seat %d fails".formatted(now, task.attempt.seat()));
-            task.machine.abandon(task.work.lot());
+            log.add("%d: partition %d fails".formatted(now, task.attempt.partition()));
+            task.machine.abandon(task.work.group());
         }
         // The word of a failure may not get through.
         if (!task.doomed || random.nextInt(5) > 0) {
-            placement.failed(task.attempt);
+            scheduler.failed(task.attempt);
         }
         end(task);
     }
 
     private void succeed(Task task) {
         if (end(task)) {
-            accepted.putIfAbsent(task.attempt.seat(), task);
+            accepted.putIfAbsent(task.attempt.partition(), task);
         }
     }
 

@@ -194,7 +194,7 @@ class StallDetectorTest {
                     classic,
                     new QuerySubmission("held", user, "all", "run", "SELECT 42", false));
             run.admit();
-            QueryStatsRegistry.current(classic).get().audience().heldBack(() -> {
+            QueryStatsRegistry.current(classic).get().listener().heldBack(() -> {
                 block();
                 return null;
             });

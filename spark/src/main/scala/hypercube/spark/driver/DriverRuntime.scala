@@ -13,58 +13,58 @@ import hypercube.spark.executor.{DriverRequest, ExecutorCommand, FailureReply, M
 import org.apache.spark.{SparkContext, SparkEnv}
 import org.apache.spark.sql.hypercube.{FreeSpace, RpcEndpoints, SparkSchedulerState}
 
-/** All that the engine keeps on a driver. */
+/** The engine's state and services on a driver, which all of its queries share. */
 private[spark] final class DriverRuntime private (val context: SparkContext) {
   val scheduler = new SparkSchedulerState(context)
   private[driver] val residents = new Residents(this)
 
   private[driver] val traffic = new Traffic
   private[driver] val procession = new Procession(scheduler)
-  private[driver] val laggards = new SlowExecutorTracker(scheduler)
+  private[driver] val slowExecutors = new SlowExecutorTracker(scheduler)
   private[driver] val scratch = new ScratchBudget(() =>
     askAll(ExecutorCommand.MeasureDisk, 1.second).map(MessageSerializer.read[FreeSpace]))
 
-  private val dispatchers = new ConcurrentHashMap[Int, WeakReference[TaskRequestHandler]]().asScala
-  private val post = new RpcEndpoints.Driver(SparkEnv.get, answer)
+  private val handlers = new ConcurrentHashMap[Int, WeakReference[TaskRequestHandler]]().asScala
+  private val rpc = new RpcEndpoints.Driver(SparkEnv.get, answer)
 
-  /** The executors that can be asked, each with the memory that Spark manages there. */
-  def sites: Map[String, Long] = post.executors(scheduler.executors)
+  /** The executors that accept commands, each with the bytes of memory that Spark manages there. */
+  def executorMemory: Map[String, Long] = rpc.executors(scheduler.executors)
 
-  def ask(executor: String, order: ExecutorCommand): Future[Array[Byte]] =
-    post.ask(executor, MessageSerializer.write(order))
+  def ask(executor: String, command: ExecutorCommand): Future[Array[Byte]] =
+    rpc.ask(executor, MessageSerializer.write(command))
 
-  /** Whether an executor is working on something that it was asked, as it does in a pass. */
-  def awaitsExecutors: Boolean = post.awaits(scheduler.executors)
+  /** Whether any executor is still working on a command, as it does in a pass. */
+  def awaitsExecutors: Boolean = rpc.awaits(scheduler.executors)
 
   /** Returns when a request has come through the threads that answer tasks, and the lock that they share is free. */
   def ping(): Unit = {
-    post.ping()
+    rpc.ping()
     traffic.size
   }
 
-  /** Returns the answers that are yet to come. */
-  def tellAll(order: ExecutorCommand): Seq[Future[Array[Byte]]] = {
-    val bytes = MessageSerializer.write(order)
-    if (context.isStopped) Nil else sites.keys.toSeq.map(post.ask(_, bytes))
+  /** Sends the command to every executor, and returns the future answers. */
+  def tellAll(command: ExecutorCommand): Seq[Future[Array[Byte]]] = {
+    val bytes = MessageSerializer.write(command)
+    if (context.isStopped) Nil else executorMemory.keys.toSeq.map(rpc.ask(_, bytes))
   }
 
-  /** The answers that come in time. An executor that is frozen holds nobody up for longer. */
-  def askAll(order: ExecutorCommand, patience: FiniteDuration): Seq[Array[Byte]] = {
-    val deadline = patience.fromNow
-    tellAll(order).flatMap(reply => Try(Await.result(reply, deadline.timeLeft)).toOption)
+  /** Sends the command to every executor, and returns the answers that come within the timeout. */
+  def askAll(command: ExecutorCommand, timeout: FiniteDuration): Seq[Array[Byte]] = {
+    val deadline = timeout.fromNow
+    tellAll(command).flatMap(reply => Try(Await.result(reply, deadline.timeLeft)).toOption)
   }
 
-  /** Takes a round's requests for as long as anybody has its output, and could run it. */
-  def open(round: Int, dispatcher: TaskRequestHandler): Unit = {
-    dispatchers.filterInPlace((_, known) => known.get != null)
-    dispatchers(round) = new WeakReference(dispatcher)
+  /** Routes a round's requests to the handler, for as long as anybody holds the round's output and so could run it. */
+  def open(round: Int, handler: TaskRequestHandler): Unit = {
+    handlers.filterInPlace((_, known) => known.get != null)
+    handlers(round) = new WeakReference(handler)
   }
 
   private def answer(bytes: Array[Byte]): Array[Byte] = MessageSerializer.write {
     try {
       val (round, request) = MessageSerializer.read[(Int, DriverRequest)](bytes)
-      val dispatcher = dispatchers.get(round).flatMap(weak => Option(weak.get))
-      dispatcher.getOrElse(throw new IllegalStateException(s"Round $round has ended")).answer(request)
+      val handler = handlers.get(round).flatMap(weak => Option(weak.get))
+      handler.getOrElse(throw new IllegalStateException(s"Round $round has ended")).answer(request)
     } catch { case NonFatal(failure) => FailureReply(MessageSerializer.write(failure)) }
   }
 }

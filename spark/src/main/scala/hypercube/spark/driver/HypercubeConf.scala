@@ -2,10 +2,10 @@ package hypercube.spark.driver
 
 import hypercube.core.plan.OptimizerFeatures
 
-/** The settings that a round runs under. */
+/** The settings under which one join runs, as read from the session. */
 final case class HypercubeConf(
     workers: Option[Int],
-    means: OptimizerFeatures,
+    features: OptimizerFeatures,
     prune: Boolean,
     share: Boolean,
     cellBytes: Option[Long],

@@ -21,14 +21,14 @@ import org.apache.spark.sql.hypercube.ReplicatedRdd
 import org.apache.spark.storage.StorageLevel
 
 /**
- * A round's inputs, and the passes over them. A split is scanned by a Spark task, and then stays in that executor's
- * memory, where later passes reach it by a message. Whatever such a message fails to do, tasks do.
+ * Runs passes over a join's inputs on the executors. A split is first scanned by a Spark task, and then stays in that
+ * executor's memory, where later passes reach it by an RPC. Splits that no RPC has covered are scanned by tasks.
  *
  * @param lease frees what the round has stored
  */
 private final class InputPassRunner(
     session: SparkSession,
-    desk: DriverRuntime,
+    runtime: DriverRuntime,
     scope: QueryScope,
     lease: ScratchLease,
     round: Int,
@@ -37,43 +37,44 @@ private final class InputPassRunner(
     extends InputScanner {
   private final class OpenedSource(
       val scan: RDD[ColumnarRows],
-      val keeping: InputCaching,
+      val caching: InputCaching,
       val resident: Option[Resident]) {
 
     /** By split, the executor that has it in memory. */
-    val homes: concurrent.Map[Int, String] = resident.fold(new ConcurrentHashMap[Int, String]().asScala)(_.homes)
+    val locations: concurrent.Map[Int, String] =
+      resident.fold(new ConcurrentHashMap[Int, String]().asScala)(_.locations)
   }
 
   private val opened = block.sources.map(open)
-  private val readings = block.sources.indices.map { source =>
+  private val sourceScans = block.sources.indices.map { source =>
     val first = opened.take(source).map(_.scan.getNumPartitions).sum
-    SourceScan(block.sources(source).selection, opened(source).keeping, first, opened(source).scan.getNumPartitions)
+    SourceScan(block.sources(source).selection, opened(source).caching, first, opened(source).scan.getNumPartitions)
   }
   private val settings = session.sessionState.conf.getAllConfs.filter { case (name, _) =>
     session.conf.isModifiable(name)
   }
-  private var restrictions = Vector.empty[AppliedKeyFilter]
+  private var keyFilters = Vector.empty[AppliedKeyFilter]
   private var received = 0L
 
   /** Every split of every source. */
-  val scan: RDD[ColumnarRows] = new InputPassRunner.AllSplits(desk.context, opened.map(_.scan), lease)
+  val scan: RDD[ColumnarRows] = new InputPassRunner.AllSplits(runtime.context, opened.map(_.scan), lease)
 
   override def twins: java.util.List[java.lang.Long] = block.sources
     .flatMap(_.selection.twins.map { case (_, atoms) => atoms.map(1L << _).sum }.sorted)
     .map(Long.box)
     .asJava
 
-  override def run(probes: java.util.List[StatisticsRequest]): java.util.List[AtomSketch] = {
-    val asked = probes.asScala.toVector
+  override def run(requests: java.util.List[StatisticsRequest]): java.util.List[AtomSketch] = {
+    val asked = requests.asScala.toVector
     val sketches = run(StatisticsPass(asked)).getOrElse(Map.empty)
     asked.indices.map(index => sketches.getOrElse(index, new AtomSketch(block.query, asked(index)))).asJava
   }
 
   override def restrict(atom: Int, column: Int, filter: KeyFilter): Unit = {
-    val parcel =
-      if (filter.bytes <= InputPassRunner.InlineBytes) Left(filter) else Right(desk.context.broadcast(filter))
-    for (broadcast <- parcel) lease.onRelease(broadcast.unpersist())
-    restrictions :+= AppliedKeyFilter(atom, column, parcel)
+    val shipped =
+      if (filter.bytes <= InputPassRunner.InlineBytes) Left(filter) else Right(runtime.context.broadcast(filter))
+    for (broadcast <- shipped) lease.onRelease(broadcast.unpersist())
+    keyFilters :+= AppliedKeyFilter(atom, column, shipped)
   }
 
   override def bytesReceived: Long = received
@@ -81,93 +82,97 @@ private final class InputPassRunner(
   /** The rows of inputs that were stored on a second executor. */
   def copiedRows: Long = opened.map(_.scan).collect { case stored: ReplicatedRdd[_] => stored.copiedRows }.sum
 
-  def errand(pass: ScanPass[_ <: AnyRef]): ScanTaskDescriptor =
-    ScanTaskDescriptor(round, block.query, readings, restrictions, pass, settings)
+  def scanTask(pass: ScanPass[_ <: AnyRef]): ScanTaskDescriptor =
+    ScanTaskDescriptor(round, block.query, sourceScans, keyFilters, pass, settings)
 
-  /** None if there is no split at all. */
+  /** Runs the pass over all splits that it concerns, and merges the results. None if there is no split at all. */
   def run[R <: AnyRef](pass: ScanPass[R]): Option[R] = {
-    val wanted = errand(pass)
+    val wanted = scanTask(pass)
     val bytes = MessageSerializer.write(wanted)
     val sources = JoinQuery.members(pass.atoms & block.query.allAtoms).map(block.query.atom(_).source).distinct
-    val missing = mutable.SortedSet.from(sources.map(readings).flatMap(r => r.firstSplit until r.firstSplit + r.splits))
+    val missing =
+      mutable.SortedSet.from(sources.map(sourceScans).flatMap(r => r.firstSplit until r.firstSplit + r.splits))
     var result: Option[R] = None
     def accept(reply: Array[Byte]): Unit = {
-      val ran = MessageSerializer.read[PassResult](reply)
+      val passResult = MessageSerializer.read[PassResult](reply)
       received += reply.length
-      result = pass.mergeAll(result ++ ran.result)
-      missing --= ran.splits
-      for (split <- ran.splits if ran.kept; source = wanted.sourceOf(split)) {
-        opened(source).homes(split - readings(source).firstSplit) = ran.executor
+      result = pass.mergeAll(result ++ passResult.result)
+      missing --= passResult.splits
+      for (split <- passResult.splits if passResult.kept; source = wanted.sourceOf(split)) {
+        opened(source).locations(split - sourceScans(source).firstSplit) = passResult.executor
       }
     }
-    def askHomes(): Unit = {
-      val byHome = missing.toArray.groupBy { split =>
+    def askHolders(): Unit = {
+      val byHolder = missing.toArray.groupBy { split =>
         val source = wanted.sourceOf(split)
-        opened(source).homes.get(split - readings(source).firstSplit).filterNot(desk.laggards.has)
+        opened(source).locations.get(split - sourceScans(source).firstSplit).filterNot(runtime.slowExecutors.has)
       }
-      await(byHome.collect { case (Some(home), splits) => home -> ExecutorCommand.RunPass(round, bytes, splits) })(
-        accept)
+      await(byHolder.collect { case (Some(holder), splits) =>
+        holder -> ExecutorCommand.RunPass(round, bytes, splits)
+      })(accept)
     }
-    askHomes()
+    askHolders()
     val residents = missing.toSeq.map(wanted.sourceOf).distinct.flatMap(opened(_).resident)
     if (residents.nonEmpty) {
       residents.foreach(_.settle())
-      askHomes()
+      askHolders()
     }
     if (missing.nonEmpty) {
       // Replies are read on this thread, since the scheduler's has every other query to serve.
-      desk.context.runJob(avoidingLaggards(missing.toSeq), InputPassRunner.inTask(bytes), missing.toSeq).foreach(accept)
+      runtime.context
+        .runJob(avoidingSlowExecutors(missing.toSeq), InputPassRunner.inTask(bytes), missing.toSeq)
+        .foreach(accept)
     }
     result
   }
 
-  /** By executor, the fraction of the splits that it would map. Those without a home may go anywhere. */
+  /** By executor, the fraction of the splits that it would map. A split that no executor holds may go anywhere. */
   def shares: Map[String, Double] = {
-    val executors = desk.sites.keySet
-    val homed = opened.flatMap(_.homes.values).filter(executors).groupMapReduce(identity)(_ => 1.0)(_ + _)
+    val executors = runtime.executorMemory.keySet
+    val located = opened.flatMap(_.locations.values).filter(executors).groupMapReduce(identity)(_ => 1.0)(_ + _)
     val splits = scan.getNumPartitions.max(1)
-    val homeless = (splits - homed.values.sum) / executors.size
-    executors.map(executor => executor -> (homed.getOrElse(executor, 0.0) + homeless) / splits).toMap
+    val unlocated = (splits - located.values.sum) / executors.size
+    executors.map(executor => executor -> (located.getOrElse(executor, 0.0) + unlocated) / splits).toMap
   }
 
   /** Frees the memory of what was scanned for this round alone. A lost map output is made from a new scan. */
   def release(): Unit = {
-    val families = opened.map(_.keeping).collect { case InputCaching.ForJoin(family) => family }
-    if (families.nonEmpty) desk.tellAll(ExecutorCommand.Evict(families))
+    val cacheIds = opened.map(_.caching).collect { case InputCaching.ForJoin(cacheId) => cacheId }
+    if (cacheIds.nonEmpty) runtime.tellAll(ExecutorCommand.Evict(cacheIds))
   }
 
   /** Returns when each executor has answered, died, or fallen far behind the rest. */
-  private def await(orders: Map[String, ExecutorCommand])(accept: Array[Byte] => Unit): Unit = {
+  private def await(commands: Map[String, ExecutorCommand])(accept: Array[Byte] => Unit): Unit = {
     val replies = new LinkedBlockingQueue[(String, Try[Array[Byte]])]
-    val awaited = mutable.Set.from(orders.keys)
+    val awaited = mutable.Set.from(commands.keys)
     val start = Deadline.now
     var overdue: Option[Deadline] = None
-    for ((home, order) <- orders) {
-      desk.ask(home, order).onComplete(reply => replies.put(home -> reply))(ExecutionContext.parasitic)
+    for ((holder, command) <- commands) {
+      runtime.ask(holder, command).onComplete(reply => replies.put(holder -> reply))(ExecutionContext.parasitic)
     }
     while (awaited.nonEmpty) {
-      if (overdue.isEmpty && 4 * awaited.size <= orders.size)
-        overdue = Some(start + SlowExecutorTracker.patience(Deadline.now - start))
+      if (overdue.isEmpty && 4 * awaited.size <= commands.size)
+        overdue = Some(start + SlowExecutorTracker.timeout(Deadline.now - start))
       Option(replies.poll(InputPassRunner.PollMillis, TimeUnit.MILLISECONDS)) match {
-        case Some((home, reply)) => if (awaited.remove(home)) reply.foreach(accept)
-        case None if desk.context.isStopped => throw new IllegalStateException("Spark was stopped")
+        case Some((holder, reply)) => if (awaited.remove(holder)) reply.foreach(accept)
+        case None if runtime.context.isStopped => throw new IllegalStateException("Spark was stopped")
         case None if overdue.exists(_.isOverdue()) =>
-          awaited.foreach(desk.laggards.add)
+          awaited.foreach(runtime.slowExecutors.add)
           awaited.clear()
-        case None => awaited.filterInPlace(desk.scheduler.executors)
+        case None => awaited.filterInPlace(runtime.scheduler.executors)
       }
     }
   }
 
-  private def avoidingLaggards(splits: Seq[Int]): RDD[ColumnarRows] =
-    if (!desk.laggards.nonEmpty) scan
+  private def avoidingSlowExecutors(splits: Seq[Int]): RDD[ColumnarRows] =
+    if (!runtime.slowExecutors.nonEmpty) scan
     else {
-      val others = Iterator.continually(desk.laggards.others.values.map(_._2)).takeWhile(_.nonEmpty).flatten
+      val others = Iterator.continually(runtime.slowExecutors.others.values.map(_._2)).takeWhile(_.nonEmpty).flatten
       new PreferredLocationsRdd(scan, splits.zip(others.map(Seq(_))).toMap)
     }
 
   private def open(source: JoinSource): OpenedSource =
-    Option.when(share)(desk.residents.of(session, source)).flatten match {
+    Option.when(share)(runtime.residents.of(session, source)).flatten match {
       case Some(resident) =>
         resident.settle()
         val columns = source.scanned.map(column => resident.columns.indexOf(column.name))
@@ -198,8 +203,8 @@ private object InputPassRunner {
       extends UnionRDD[ColumnarRows](context, scans)
       with LeasedRdd
 
-  private def inTask(errand: Array[Byte]): (TaskContext, Iterator[ColumnarRows]) => Array[Byte] =
+  private def inTask(scanTask: Array[Byte]): (TaskContext, Iterator[ColumnarRows]) => Array[Byte] =
     (task, rows) =>
       MessageSerializer.write(
-        ExecutorRuntime.here.run(MessageSerializer.read[ScanTaskDescriptor](errand), task.partitionId(), rows))
+        ExecutorRuntime.here.run(MessageSerializer.read[ScanTaskDescriptor](scanTask), task.partitionId(), rows))
 }

@@ -11,7 +11,7 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.vectorized.ColumnarBatch
 
-/** Has Spark compute an input. */
+/** Plans the scan of a join's input with Spark, and converts its rows to the core's columns. */
 private[spark] object InputScans {
 
   /** Gives at least the rows that pass the hint. A columnar scan goes straight into columns, with no row between. */

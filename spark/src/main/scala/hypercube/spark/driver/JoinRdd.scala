@@ -7,28 +7,30 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 
 /**
- * The join's output, with a partition for each seat.
+ * The join's output, as an RDD. A partition has no fixed rows: its task asks the driver for slices to join.
  *
- * @param dispatcher lives as long as this does
+ * @param handler is held here because the driver refers to it only weakly
  */
 private final class JoinRdd(
     scan: RDD[ColumnarRows],
-    joining: JoinTaskDescriptor,
-    seats: Int,
-    @transient val dispatcher: TaskRequestHandler)
+    descriptor: JoinTaskDescriptor,
+    partitionCount: Int,
+    @transient val handler: TaskRequestHandler)
     extends RDD[InternalRow](scan.sparkContext, Seq(new JoinRdd.RecoveryDependency(scan))) {
 
-  override protected def getPartitions: Array[Partition] = Array.tabulate(seats)(JoinRdd.JoinPartition)
+  override protected def getPartitions: Array[Partition] = Array.tabulate(partitionCount)(JoinRdd.JoinPartition)
 
-  override def compute(seat: Partition, task: TaskContext): Iterator[InternalRow] =
-    new JoinTask(joining, firstParent[ColumnarRows], seat.index, task)
+  override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] =
+    new JoinTask(descriptor, firstParent[ColumnarRows], partition.index, task)
 }
 
 private object JoinRdd {
   private final case class JoinPartition(index: Int) extends Partition
 
-  /** No seat needs any split, but any may have to map one again, and Spark must then know what that depends on. */
+  /**
+   * No partition reads a split, but any may have to map a lost one again. This dependency tells Spark what that needs.
+   */
   private final class RecoveryDependency(scan: RDD[ColumnarRows]) extends NarrowDependency[ColumnarRows](scan) {
-    override def getParents(seat: Int): Seq[Int] = Nil
+    override def getParents(partition: Int): Seq[Int] = Nil
   }
 }

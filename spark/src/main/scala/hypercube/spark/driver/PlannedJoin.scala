@@ -12,15 +12,15 @@ import hypercube.spark.recognise.MultiJoin
  */
 private[spark] final class PlannedJoin private (
     block: MultiJoin,
-    survey: StatisticsCollector,
+    statistics: StatisticsCollector,
     val capacity: ClusterCapacity,
     val plan: Option[GridPlan]) {
 
-  def estimates: EstimateBuilder = new EstimateBuilder(survey, statedRows, capacity)
+  def estimates: EstimateBuilder = new EstimateBuilder(statistics, statedRows, capacity)
 
   /** A forecast of what the cells do, and of what the passes before them cost on every machine. */
   def workNanos: Double = plan.fold(0.0)(_.workNanos) + PlannedJoin.ScanNanos * statedRows.sum +
-    Room.TaskNanos * (survey.passes + 1) * capacity.machines
+    Room.TaskNanos * (statistics.passes + 1) * capacity.machines
 
   /** A scan may skip rows by filters that were only derived, so an unfiltered table's own count is taken if it has one. */
   private def statedRows: Array[Double] = Array.tabulate(block.query.size) { atom =>
@@ -28,7 +28,10 @@ private[spark] final class PlannedJoin private (
     val filters = source.selection.filters(atom)
     val unfiltered =
       filters.residual.isEmpty && filters.stated.forall(range => range == RangeFilter.notNull(range.column))
-    InputScans.statedRows(source.plan).filter(_ => unfiltered).fold(survey.unpruned.get(atom).statedRows)(_.toDouble)
+    InputScans
+      .statedRows(source.plan)
+      .filter(_ => unfiltered)
+      .fold(statistics.unpruned.get(atom).statedRows)(_.toDouble)
   }
 }
 
@@ -37,11 +40,12 @@ private object PlannedJoin {
 
   def of(
       block: MultiJoin,
-      survey: StatisticsCollector,
+      statistics: StatisticsCollector,
       capacity: ClusterCapacity,
-      tuning: HypercubeConf): PlannedJoin = {
+      conf: HypercubeConf): PlannedJoin = {
     val plan =
-      Option.unless(survey.isEmpty)(new GridPlanner(survey.query, survey.profiles, tuning.means, capacity).plan)
-    new PlannedJoin(block, survey, capacity, plan)
+      Option.unless(statistics.isEmpty)(
+        new GridPlanner(statistics.query, statistics.profiles, conf.features, capacity).plan)
+    new PlannedJoin(block, statistics, capacity, plan)
   }
 }

@@ -4,7 +4,7 @@ import hypercube.core.tile.ColumnarRows
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 
-/** The same rows, with the executors that each split should be computed on. */
+/** Gives the rows of `scan`, and tells Spark on which executors each split should be computed. */
 private final class PreferredLocationsRdd(
     scan: RDD[ColumnarRows],
     @transient private val locations: Map[Int, Seq[String]])

@@ -6,11 +6,11 @@ import scala.concurrent.duration._
 import org.apache.spark.sql.hypercube.SparkSchedulerState
 
 /**
- * Lets a night's long rounds through one behind another, those with the longest cells first, and only as many as keep
+ * Lets a batch's long rounds through one behind another, those with the longest cells first, and only as many as keep
  * every slot busy.
  *
- * All at once they would take no longer. But all would end late, so a lost gateway would take all their work along,
- * and a lost worker would leave each of them waiting for its own map outputs to be made again.
+ * All at once they would take no longer. But all would end late, so a lost gateway would take all their work along, and
+ * a lost worker would leave each of them waiting for its own map outputs to be made again.
  */
 private final class Procession(scheduler: SparkSchedulerState) {
   private val waiting = mutable.ArrayBuffer.empty[Place]
@@ -19,7 +19,7 @@ private final class Procession(scheduler: SparkSchedulerState) {
 
   final class Place {
     private[Procession] var cellNanos = 0.0
-    private[Procession] var seats = () => 0
+    private[Procession] var partitionCount = () => 0
     private[Procession] var isMapping = false
 
     /** Returns when the round may map. A round that is quick for the queries that it serves does not wait. */
@@ -33,8 +33,8 @@ private final class Procession(scheduler: SparkSchedulerState) {
         while (!mayStart(this, wanted.toInt)) Thread.sleep(Procession.Poll.toMillis)
       }
 
-    def mapped(openSeats: () => Int): Unit = Procession.this.synchronized {
-      seats = openSeats
+    def mapped(openPartitions: () => Int): Unit = Procession.this.synchronized {
+      partitionCount = openPartitions
       isMapping = false
     }
 
@@ -44,22 +44,23 @@ private final class Procession(scheduler: SparkSchedulerState) {
     }
   }
 
-  /** A round may have seats that it cannot fill, as while it waits for another. Idle slots show that. */
-  private def mayStart(place: Place, seats: Int): Boolean = synchronized(waiting.maxBy(_.cellNanos) eq place) && {
-    val (slots, running) = (scheduler.slots, scheduler.runningTasks)
-    val demand = synchronized(started.toSeq).map(_.seats()).sum
-    synchronized {
-      if (running >= slots * Procession.Busy || started.exists(_.isMapping)) busyAt = Deadline.now
-      val starts = demand <= slots || (busyAt + Procession.Idle).isOverdue()
-      if (starts) {
-        place.seats = () => seats
-        place.isMapping = true
-        waiting -= place
-        started += place
+  /** A round may have partitions that it cannot fill, as while it waits for another. Idle slots show that. */
+  private def mayStart(place: Place, partitionCount: Int): Boolean =
+    synchronized(waiting.maxBy(_.cellNanos) eq place) && {
+      val (slots, running) = (scheduler.slots, scheduler.runningTasks)
+      val demand = synchronized(started.toSeq).map(_.partitionCount()).sum
+      synchronized {
+        if (running >= slots * Procession.Busy || started.exists(_.isMapping)) busyAt = Deadline.now
+        val starts = demand <= slots || (busyAt + Procession.Idle).isOverdue()
+        if (starts) {
+          place.partitionCount = () => partitionCount
+          place.isMapping = true
+          waiting -= place
+          started += place
+        }
+        starts
       }
-      starts
     }
-  }
 }
 
 private object Procession {

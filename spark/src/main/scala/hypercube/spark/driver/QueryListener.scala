@@ -1,6 +1,6 @@
 package hypercube.spark.driver
 
-/** Whoever follows a query. */
+/** Is told of a query's rounds, estimates and waits as they happen. */
 trait QueryListener {
 
   /** Charges the query for a round of its own. */

@@ -17,40 +17,43 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 
 /** Some columns of a table that never changes, decoded once and kept in the executors' memory for every query. */
 private final class Resident(
-    desk: DriverRuntime,
+    runtime: DriverRuntime,
     val snapshot: String,
     val columns: Seq[String],
     val scan: RDD[ColumnarRows],
     tableRows: Option[Long]) {
 
   /** By split, the executor that scanned it last. */
-  val homes: concurrent.Map[Int, String] = new ConcurrentHashMap[Int, String]().asScala
+  val locations: concurrent.Map[Int, String] = new ConcurrentHashMap[Int, String]().asScala
 
   /** By split, once it is settled. */
   val rows = new Array[Long](scan.partitions.length)
 
   private val settling = new ReentrantLock
 
-  /** Scans the splits that have no home, or a dead or lagging one. Queries that come meanwhile do not scan them too. */
+  /**
+   * Scans the splits that no executor holds, or only a dead or slow one. Queries that come meanwhile do not scan them
+   * too.
+   */
   def settle(): Unit = {
     settling.lockInterruptibly()
     try {
-      val alive = desk.scheduler.executors
-      homes.filterInPlace((_, home) => alive(home) && !desk.laggards.has(home))
-      val homeless = scan.partitions.indices.filterNot(homes.contains)
-      if (homeless.nonEmpty) {
-        desk.context.runJob(
-          new PreferredLocationsRdd(scan, evenly(homeless)),
+      val alive = runtime.scheduler.executors
+      locations.filterInPlace((_, holder) => alive(holder) && !runtime.slowExecutors.has(holder))
+      val unlocated = scan.partitions.indices.filterNot(locations.contains)
+      if (unlocated.nonEmpty) {
+        runtime.context.runJob(
+          new PreferredLocationsRdd(scan, evenly(unlocated)),
           Resident.keep(scan.id),
-          homeless,
+          unlocated,
           (index: Int, kept: (String, Long)) => {
-            rows(homeless(index)) = kept._2
-            homes(homeless(index)) = kept._1
+            rows(unlocated(index)) = kept._2
+            locations(unlocated(index)) = kept._1
           }
         )
       }
       for (expected <- tableRows if rows.sum != expected) {
-        homes.clear()
+        locations.clear()
         throw new IllegalStateException(s"A scan of $snapshot gave ${rows.sum} rows, but the table has $expected")
       }
     } finally settling.unlock()
@@ -58,8 +61,8 @@ private final class Resident(
 
   /** Every pass waits for the executor with the most splits, so evenness comes before nearness to the files. */
   private def evenly(splits: Seq[Int]): Map[Int, Seq[String]] = {
-    val executors = desk.laggards.others
-    val held = homes.values.groupMapReduce(identity)(_ => 1)(_ + _)
+    val executors = runtime.slowExecutors.others
+    val held = locations.values.groupMapReduce(identity)(_ => 1)(_ + _)
     val counts = mutable.Map.from(executors.keys.map(executor => executor -> held.getOrElse(executor, 0)))
     val emptiest =
       counts.values.minOption.fold(Seq.empty[String])(least => counts.keys.filter(counts(_) == least).toSeq)
@@ -74,7 +77,7 @@ private final class Resident(
         split -> Seq(executors(executor)._2)
       }
       val near = splits.flatMap { split =>
-        val holders = desk.scheduler.preferredHosts(scan, split)
+        val holders = runtime.scheduler.preferredHosts(scan, split)
         holders.flatMap(byHost.getOrElse(_, Nil)).minByOption(counts).filter(counts(_) < fair).map(give(split, _))
       }.toMap
       near ++ splits.filterNot(near.contains).flatMap(split => counts.keys.minByOption(counts).map(give(split, _)))
@@ -83,11 +86,11 @@ private final class Resident(
 }
 
 private object Resident {
-  private def keep(family: Int): (TaskContext, Iterator[ColumnarRows]) => (String, Long) =
-    (task, rows) => ExecutorRuntime.here.keep(family, task.partitionId(), rows)
+  private def keep(cacheId: Int): (TaskContext, Iterator[ColumnarRows]) => (String, Long) =
+    (task, rows) => ExecutorRuntime.here.keep(cacheId, task.partitionId(), rows)
 }
 
-private final class Residents(desk: DriverRuntime) {
+private final class Residents(runtime: DriverRuntime) {
   private val recent = mutable.ArrayDeque.empty[Resident]
 
   /** Opening a table reads its metadata, and a query that waits for that must be able to give up. */
@@ -108,7 +111,7 @@ private final class Residents(desk: DriverRuntime) {
             val names = needed ++ widest.fold(if (words.size <= Residents.NarrowColumns) words else Nil)(_.columns)
             val columns = table.output.filter(column => names.contains(column.name))
             new Resident(
-              desk,
+              runtime,
               snapshot,
               columns.map(_.name),
               InputScans.rows(session, table, columns, None),
@@ -123,7 +126,7 @@ private final class Residents(desk: DriverRuntime) {
   }
 
   /** Queries that still read it will find its splits gone, and scan them. */
-  private def retire(resident: Resident): Unit = desk.tellAll(ExecutorCommand.Evict(Seq(resident.scan.id)))
+  private def retire(resident: Resident): Unit = runtime.tellAll(ExecutorCommand.Evict(Seq(resident.scan.id)))
 }
 
 private object Residents {

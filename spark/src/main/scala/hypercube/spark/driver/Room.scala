@@ -9,13 +9,14 @@ import hypercube.core.shuffle.TileTotals
 import hypercube.spark.executor.ExecutorRuntime
 
 /** How much of the cluster a round may reckon with, and how finely its work is dealt out there. */
-private final class Room(desk: DriverRuntime, tuning: HypercubeConf) {
+private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
   def capacity: ClusterCapacity = {
-    val machines = math.max(1, desk.scheduler.executors.size)
-    val cores = math.max(1, desk.scheduler.slots / machines)
+    val machines = math.max(1, runtime.scheduler.executors.size)
+    val cores = math.max(1, runtime.scheduler.slots / machines)
     val queries = crowd.max(1).min(Room.LargestCrowd)
-    val memory = ExecutorRuntime.cellBytes(desk.sites.values.minOption.getOrElse(1L << 30)) / Seq(cores, queries, 2).min
-    new ClusterCapacity(tuning.workers.toJavaPrimitive, machines, cores, tuning.cellBytes.getOrElse(memory), queries)
+    val memory = ExecutorRuntime
+      .cellBytes(runtime.executorMemory.values.minOption.getOrElse(1L << 30)) / Seq(cores, queries, 2).min
+    new ClusterCapacity(conf.workers.toJavaPrimitive, machines, cores, conf.cellBytes.getOrElse(memory), queries)
   }
 
   /** Little work gets few tasks and slices, since each has a price; much work gets enough to end evenly. */
@@ -23,38 +24,40 @@ private final class Room(desk: DriverRuntime, tuning: HypercubeConf) {
       plan: GridPlan,
       totals: TileTotals,
       capacity: ClusterCapacity,
-      hasHadCompany: () => Boolean): JoinStageScheduler = {
+      hasRunConcurrently: () => Boolean): JoinStageScheduler = {
     val cells = plan.grid.cells.size
     val slots = capacity.machines * capacity.cores
     val worthwhile = math.min(1e6, plan.workNanos / Room.TaskNanos / (if (capacity.queries > 1) 8 else 1)).toInt
-    val seats = math.min(slots, math.max(worthwhile, math.min(cells, math.min(3, capacity.machines))))
-    val slices = tuning.slices.getOrElse(math.min(worthwhile, Room.SlicesPerSeat * math.max(seats, cells)) / cells)
+    val partitionCount = math.min(slots, math.max(worthwhile, math.min(cells, math.min(3, capacity.machines))))
+    val slices =
+      conf.slices.getOrElse(math.min(worthwhile, Room.SlicesPerPartition * math.max(partitionCount, cells)) / cells)
     val lingers = capacity.machines > 1 && worthwhile > 4 * slots
-    val terms = new SchedulingOptions(
+    val options = new SchedulingOptions(
       math.max(1, slices),
-      math.max(seats, tuning.slices.fold(1)(math.min(slots, _))),
+      math.max(partitionCount, conf.slices.fold(1)(math.min(slots, _))),
       capacity.machines,
       if (totals.rows.values.sum > Room.AtOnceRows * capacity.machines) 1.0 / capacity.machines else 0
     )
-    new JoinStageScheduler(plan, totals, terms, new Room.Cluster(desk, lingers, hasHadCompany))
+    new JoinStageScheduler(plan, totals, options, new Room.Cluster(runtime, lingers, hasRunConcurrently))
   }
 
   /**
    * What cells may put on disk for each byte of the tiles. Few cells are all kept there, in case an output is lost. Of
    * many that are too large for memory, each slot has one at a time.
    */
-  def spooledPerTileByte(plan: GridPlan, capacity: ClusterCapacity): Double = {
+  def spilledPerTileByte(plan: GridPlan, capacity: ClusterCapacity): Double = {
     val cells = plan.grid.cells.size
-    val areKept = !desk.context.isLocal && cells <= JoinStageScheduler.MOST_KEPT_CELLS
-    val spooled = if (areKept) cells else if (plan.siftings > 0) cells.min(capacity.machines * capacity.cores) else 0
-    plan.copies * spooled / cells
+    val areKept = !runtime.context.isLocal && cells <= JoinStageScheduler.MOST_KEPT_CELLS
+    val spilled =
+      if (areKept) cells else if (plan.outOfCoreSlices > 0) cells.min(capacity.machines * capacity.cores) else 0
+    plan.copies * spilled / cells
   }
 
   /** For given workers, the plan does not depend on what else happens to be running. */
   private def crowd: Int =
-    if (tuning.workers.isDefined) 1
-    else if (tuning.share) tuning.expectedRounds.fold(Room.LargestCrowd)(_ / Room.RoundsPerRival)
-    else desk.traffic.size
+    if (conf.workers.isDefined) 1
+    else if (conf.share) conf.expectedRounds.fold(Room.LargestCrowd)(_ / Room.RoundsPerRival)
+    else runtime.traffic.size
 }
 
 private object Room {
@@ -63,24 +66,24 @@ private object Room {
   /** Reckoning with a larger one only makes the last query run long. */
   private val LargestCrowd = 8
 
-  /** Of the rounds that a night still expects, about one in this many runs beside any other. */
+  /** Of the rounds that a batch still expects, about one in this many runs beside any other. */
   private val RoundsPerRival = 4
 
-  private val SlicesPerSeat = 6
+  private val SlicesPerPartition = 6
 
   /** A mapper with fewer rows has one segment, which is asked for all at once. */
   private val AtOnceRows = 1000000L
 
-  private final class Cluster(desk: DriverRuntime, lingers: Boolean, company: () => Boolean)
+  private final class Cluster(runtime: DriverRuntime, lingers: Boolean, concurrent: () => Boolean)
       extends JoinStageScheduler.ClusterView {
     override def millis: Long = System.nanoTime / 1000000 + Cluster.Epoch
-    override def executors: java.util.Set[String] = desk.scheduler.executors.asJava
-    override def outlivesAnExecutor: Boolean = !desk.context.isLocal
-    override def hasSlotsToSpare: Boolean = lingers && desk.traffic.size == 1
-    override def hasHadCompany: Boolean = company()
-    override def crawls(executor: String): Boolean = desk.laggards.has(executor)
+    override def executors: java.util.Set[String] = runtime.scheduler.executors.asJava
+    override def outlivesAnExecutor: Boolean = !runtime.context.isLocal
+    override def hasSlotsToSpare: Boolean = lingers && runtime.traffic.size == 1
+    override def hasRunConcurrently: Boolean = concurrent()
+    override def isSlow(executor: String): Boolean = runtime.slowExecutors.has(executor)
     override def ended(tasks: java.util.Collection[java.lang.Long]): java.util.Set[java.lang.Long] =
-      desk.scheduler.ended(tasks.asScala.map(Long.unbox)).map(Long.box).asJava
+      runtime.scheduler.ended(tasks.asScala.map(Long.unbox)).map(Long.box).asJava
   }
 
   private object Cluster {

@@ -31,10 +31,10 @@ private final class ScratchBudget(measure: () => Seq[FreeSpace]) {
     private[ScratchBudget] var written: Bytes = Map.empty
     private[ScratchBudget] var unwritten = granted
 
-    /** The tiles are on the disks, where measurements will find them. The cells may yet need `spooled`. */
-    def mapped(tiles: Bytes, spooled: Bytes): Unit = change {
+    /** The tiles are on the disks, where measurements will find them. The cells may yet need `spilled`. */
+    def mapped(tiles: Bytes, spilled: Bytes): Unit = change {
       written = tiles
-      unwritten = spooled
+      unwritten = spilled
     }
 
     /** To be called once the files are deleted. */

@@ -7,15 +7,17 @@ import scala.jdk.CollectionConverters._
 
 import org.apache.spark.sql.hypercube.SparkSchedulerState
 
-/** Executors that are alive and crawl. For a while, the splits that they held are scanned elsewhere. */
+/**
+ * Remembers the executors that are alive but very slow. For a while, the splits that they held are scanned elsewhere.
+ */
 private final class SlowExecutorTracker(scheduler: SparkSchedulerState) {
-  private val shunned = new ConcurrentHashMap[String, Deadline]().asScala
+  private val avoided = new ConcurrentHashMap[String, Deadline]().asScala
 
-  def add(executor: String): Unit = shunned(executor) = SlowExecutorTracker.Shunned.fromNow
+  def add(executor: String): Unit = avoided(executor) = SlowExecutorTracker.AvoidFor.fromNow
 
-  def has(executor: String): Boolean = shunned.get(executor).exists(_.hasTimeLeft())
+  def has(executor: String): Boolean = avoided.get(executor).exists(_.hasTimeLeft())
 
-  def nonEmpty: Boolean = shunned.filterInPlace((_, until) => until.hasTimeLeft()).nonEmpty
+  def nonEmpty: Boolean = avoided.filterInPlace((_, until) => until.hasTimeLeft()).nonEmpty
 
   /** The other executors, or all if there are no others, as [[SparkSchedulerState.locations]] gives them. */
   def others: Map[String, (String, String)] = {
@@ -25,8 +27,8 @@ private final class SlowExecutorTracker(scheduler: SparkSchedulerState) {
 }
 
 private object SlowExecutorTracker {
-  private val Shunned = 1.minute
+  private val AvoidFor = 1.minute
 
   /** How long an executor may take over a pass that three quarters of them have finished in `usual`. */
-  def patience(usual: FiniteDuration): FiniteDuration = usual * 4 + 10.seconds
+  def timeout(usual: FiniteDuration): FiniteDuration = usual * 4 + 10.seconds
 }

@@ -14,16 +14,16 @@ import org.apache.spark.sql.hypercube.SparkSchedulerState
 /**
  * Answers the tasks of one round's join: what to do next, and where the map outputs are.
  *
- * @param errand the map pass. Spark keeps its broadcast key filters only for as long as it is held here
- * @param claimed is told of each request for work, and how long the slice before it waited for tiles
+ * @param scanTask the map pass. Spark keeps its broadcast key filters only for as long as it is held here
+ * @param onClaim is told of each request for work, and how long the slice before it waited for tiles
  */
 private final class TaskRequestHandler(
-    placement: JoinStageScheduler,
+    joinScheduler: JoinStageScheduler,
     scheduler: SparkSchedulerState,
     mapped: MapPassResult,
     partitions: Array[Partition],
-    errand: ScanTaskDescriptor,
-    claimed: Long => Unit) {
+    scanTask: ScanTaskDescriptor,
+    onClaim: Long => Unit) {
   private var outputs = mapped.outputs.sortBy(_.server.executor).toArray
   private var version = 0
   private val lost = new BitSet
@@ -33,33 +33,33 @@ private final class TaskRequestHandler(
   private val remaps = mutable.Map.empty[Int, Int].withDefaultValue(0)
   private var checkedNanos = System.nanoTime
 
-  /** If tasks use up the slack by failing, their own error says more than that. */
+  /** The last failure of a task. If failures use up the retry budget, this error says more than the exhaustion does. */
   @volatile private var failure: Option[Array[Byte]] = None
 
   /**
-   * Once one task has found the slack spent, all are told so. Spark gives a job up only when a single partition has
-   * failed many times, and tasks that merely decline their work would put that off for ever.
+   * Once one task has found the retry budget spent, all are told so. Spark gives a job up only when a single partition
+   * has failed many times, and tasks that merely decline their work would put that off for ever.
    */
   @volatile private var exhaustion: Option[SchedulerReply.Exhausted] = None
 
   def answer(request: DriverRequest): Any = request match {
     case DriverRequest.NextSlice(attempt, stage, held, fetchMillis) =>
-      exhaustion.getOrElse[SchedulerReply](placement.claim(attempt, held.map(Int.box).toSet.asJava)) match {
+      exhaustion.getOrElse[SchedulerReply](joinScheduler.claim(attempt, held.map(Int.box).toSet.asJava)) match {
         case exhausted: SchedulerReply.Exhausted =>
           exhaustion = Some(exhausted)
           refuse(exhausted.reason)
         case answer =>
-          val leavesWork = answer.isInstanceOf[SchedulerReply.Done] && placement.hasUnattendedWork
+          val leavesWork = answer.isInstanceOf[SchedulerReply.Done] && joinScheduler.hasUnattendedWork
           if (leavesWork || answer.isInstanceOf[SchedulerReply.Decline]) scheduler.holdBack(stage, attempt.task)
-          claimed(fetchMillis)
+          onClaim(fetchMillis)
           answer
       }
     case DriverRequest.Failed(attempt, cause) =>
       failure = cause.orElse(failure)
-      placement.failed(attempt)
-    case DriverRequest.StoppedEarly(attempt) => placement.stoppedEarly(attempt)
+      joinScheduler.failed(attempt)
+    case DriverRequest.StoppedEarly(attempt) => joinScheduler.stoppedEarly(attempt)
     case DriverRequest.Refetch(executor, rows, bytes) =>
-      if (placement.refetch(executor, rows, bytes)) ()
+      if (joinScheduler.refetch(executor, rows, bytes)) ()
       else refuse("Fetching damaged or broken-off blocks again would shuffle more than 1.5 times the estimate")
     case locate: DriverRequest.Locate => this.locate(locate)
     case DriverRequest.Remapped(again) => replace(again)
@@ -67,7 +67,7 @@ private final class TaskRequestHandler(
 
   /** The run has ended, and the executors have deleted their outputs. */
   def dropped(): Unit = {
-    placement.dropped()
+    joinScheduler.dropped()
     failure = None
     exhaustion = None
     synchronized {
@@ -81,13 +81,15 @@ private final class TaskRequestHandler(
 
   private def locate(request: DriverRequest.Locate): MapOutputLocations = synchronized {
     for (output <- lose(output => request.lost.contains(output.id))) {
-      placement.note(s"A map output on executor ${output.server.executor} is unreadable: ${request.lost(output.id)}")
+      joinScheduler.note(
+        s"A map output on executor ${output.server.executor} is unreadable: ${request.lost(output.id)}")
     }
     if (System.nanoTime - checkedNanos > TaskRequestHandler.CheckNanos) {
       checkedNanos = System.nanoTime
       val alive = scheduler.executors
       for ((executor, gone) <- lose(output => !alive(output.server.executor)).groupBy(_.server.executor)) {
-        placement.note(s"Executor $executor is lost, and its ${gone.map(_.splits.length).sum} splits are mapped again")
+        joinScheduler.note(
+          s"Executor $executor is lost, and its ${gone.map(_.splits.length).sum} splits are mapped again")
       }
       val ended = scheduler.ended(remapping.values)
       remapping.filterInPlace((_, task) => !ended(task))
@@ -100,7 +102,7 @@ private final class TaskRequestHandler(
         throw new JoinException(JoinException.Code.WORKERS_LOST, reason)
       }
       remapping(split) = request.task
-      RemapCommand(split, MessageSerializer.write(partitions(split)), MessageSerializer.write(errand))
+      RemapCommand(split, MessageSerializer.write(partitions(split)), MessageSerializer.write(scanTask))
     }
     MapOutputLocations(version, Option.when(version != request.version)(outputs), remap)
   }

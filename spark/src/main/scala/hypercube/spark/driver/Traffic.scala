@@ -7,7 +7,7 @@ import scala.collection.mutable
 /**
  * The rounds that run on one driver. It lets a join begin only when its cells fit in memory beside the others'.
  *
- * A placement calls this while it holds its own lock, so nothing is called while this one's is held.
+ * A join's scheduler calls this while it holds its own lock, so nothing is called while this one's is held.
  */
 private final class Traffic {
   private val rounds = mutable.Set.empty[Ticket]
@@ -18,7 +18,7 @@ private final class Traffic {
   def enter(): Ticket = synchronized {
     val ticket = new Ticket
     rounds += ticket
-    if (rounds.size > 1) rounds.foreach(_.company = true)
+    if (rounds.size > 1) rounds.foreach(_.concurrent = true)
     ticket
   }
 
@@ -26,10 +26,10 @@ private final class Traffic {
     @volatile private var heldBytes = () => 0L
     @volatile private var admittedNanos = 0L
     @volatile private var joining = false
-    @volatile private[Traffic] var company = false
+    @volatile private[Traffic] var concurrent = false
 
     /** Whether another round has ever run beside this one. */
-    def hasHadCompany: Boolean = company
+    def hasRunConcurrently: Boolean = concurrent
 
     /**
      * Waits until `needed` of `capacity` are free, or nothing else holds any. Small joins pass the large ones. What a

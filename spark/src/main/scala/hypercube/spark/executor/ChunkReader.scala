@@ -10,25 +10,25 @@ import hypercube.spark.codegen.SelectionEvaluator
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.hypercube.SparkSchedulerState
 
-/** A chunk as an earlier pass of the round left it, and the restrictions that it has been through. */
+/** A chunk as an earlier pass of the round left it, and the indexes of the key filters already applied to it. */
 private final case class FilteredChunk(chunk: InputChunk, applied: Set[Int])
 
-/** Gives one thread the chunks of an errand's splits, selected and narrowed by the key filters so far. */
-private final class ChunkReader(errand: ScanTaskDescriptor, round: ExecutorJoinState, cache: SplitCache) {
+/** Reads the chunks of a pass's splits for one thread, with the atoms' filters and all key filters so far applied. */
+private final class ChunkReader(scanTask: ScanTaskDescriptor, round: ExecutorJoinState, cache: SplitCache) {
   private val task = Option(TaskContext.get())
   private val selectors = mutable.Map.empty[Int, SelectionEvaluator]
 
   def cached(split: Int): Option[Iterator[InputChunk]] = {
-    val source = errand.sourceOf(split)
-    val reading = errand.readings(source)
-    reading.keeping match {
-      case InputCaching.ForJoin(family) =>
-        cache.get[InputChunk](family, split).map(_.iterator.map(again(source, _)))
-      case InputCaching.Shared(family, columns, rows) =>
+    val source = scanTask.sourceOf(split)
+    val sourceScan = scanTask.sourceScans(source)
+    sourceScan.caching match {
+      case InputCaching.ForJoin(cacheId) =>
+        cache.get[InputChunk](cacheId, split).map(_.iterator.map(again(source, _)))
+      case InputCaching.Shared(cacheId, columns, rows) =>
         // Many queries read these, so a damaged copy is never used. The split is scanned again instead.
-        val own = split - reading.firstSplit
+        val own = split - sourceScan.firstSplit
         cache
-          .get[ColumnarRows](family, own)
+          .get[ColumnarRows](cacheId, own)
           .filter(_.map(_.size.toLong).sum == rows(own))
           .map(_.iterator.flatMap(shared(source, columns)))
       case InputCaching.BySpark => None
@@ -36,23 +36,23 @@ private final class ChunkReader(errand: ScanTaskDescriptor, round: ExecutorJoinS
   }
 
   def scanned(split: Int, scan: Iterator[ColumnarRows]): Iterator[InputChunk] = {
-    val source = errand.sourceOf(split)
-    val reading = errand.readings(source)
-    reading.keeping match {
-      case InputCaching.ForJoin(family) =>
-        cache.through(family, split, scan.flatMap(select(source, _)).map(_.combined)).map(once(source, _))
-      case InputCaching.Shared(family, columns, _) =>
-        cache.through(family, split - reading.firstSplit, scan).flatMap(shared(source, columns))
+    val source = scanTask.sourceOf(split)
+    val sourceScan = scanTask.sourceScans(source)
+    sourceScan.caching match {
+      case InputCaching.ForJoin(cacheId) =>
+        cache.through(cacheId, split, scan.flatMap(select(source, _)).map(_.combined)).map(once(source, _))
+      case InputCaching.Shared(cacheId, columns, _) =>
+        cache.through(cacheId, split - sourceScan.firstSplit, scan).flatMap(shared(source, columns))
       // These rows may come in another order next time, so they must not be combined.
       case InputCaching.BySpark => scan.flatMap(rows => selected(source, rows, rows))
     }
   }
 
   def isKept(split: Int): Boolean = {
-    val reading = errand.readings(errand.sourceOf(split))
-    reading.keeping match {
-      case InputCaching.ForJoin(family) => cache.has(family, split)
-      case InputCaching.Shared(family, _, _) => cache.has(family, split - reading.firstSplit)
+    val sourceScan = scanTask.sourceScans(scanTask.sourceOf(split))
+    sourceScan.caching match {
+      case InputCaching.ForJoin(cacheId) => cache.has(cacheId, split)
+      case InputCaching.Shared(cacheId, _, _) => cache.has(cacheId, split - sourceScan.firstSplit)
       case InputCaching.BySpark => false
     }
   }
@@ -73,7 +73,7 @@ private final class ChunkReader(errand: ScanTaskDescriptor, round: ExecutorJoinS
 
   private def select(source: Int, rows: ColumnarRows): Iterator[InputChunk] =
     selectors
-      .getOrElseUpdate(source, new SelectionEvaluator(errand.readings(source).selection, stopIfCancelled _))(rows)
+      .getOrElseUpdate(source, new SelectionEvaluator(scanTask.sourceScans(source).selection, stopIfCancelled _))(rows)
 
   private def stopIfCancelled(): Unit = {
     round.stopIfDropped()
@@ -87,9 +87,9 @@ private final class ChunkReader(errand: ScanTaskDescriptor, round: ExecutorJoinS
 
   private def narrow(source: Int, before: FilteredChunk): FilteredChunk = {
     stopIfCancelled()
-    errand.restrictions.zipWithIndex.foldLeft(before) {
+    scanTask.keyFilters.zipWithIndex.foldLeft(before) {
       case (FilteredChunk(chunk, applied), (AppliedKeyFilter(atom, column, filter), index))
-          if !applied(index) && JoinQuery.has(errand.pass.atoms & errand.query.readers(source), atom) =>
+          if !applied(index) && JoinQuery.has(scanTask.pass.atoms & scanTask.query.readers(source), atom) =>
         val kept = filter.fold(identity, _.value).keep(chunk.rows.words(column), chunk.live(atom))
         FilteredChunk(chunk.narrowed(atom, kept), applied + index)
       case (unchanged, _) => unchanged
@@ -101,7 +101,7 @@ private final class ChunkReader(errand: ScanTaskDescriptor, round: ExecutorJoinS
 
   /** No pass follows the map. A memo that is its own key would keep an evicted chunk alive. */
   private def remember(source: Int, origin: AnyRef, after: FilteredChunk): InputChunk = {
-    if (!errand.pass.isInstanceOf[MapPass] && (after.chunk ne origin)) {
+    if (!scanTask.pass.isInstanceOf[MapPass] && (after.chunk ne origin)) {
       round.narrowed(source).put(origin, new SoftReference(after))
     }
     after.chunk

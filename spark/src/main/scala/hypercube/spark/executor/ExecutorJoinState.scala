@@ -12,22 +12,24 @@ import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.FetchManifest
 import org.apache.spark.sql.hypercube.ShuffleServer
 
-/** What one executor has of one round: its map outputs, the lots that it holds, and where the other outputs are. */
-final class ExecutorJoinState private[executor] (val id: Int, site: ExecutorRuntime) {
-  private final class HeldGroup(val delivery: TileFetcher) {
+/**
+ * One executor's state for one join: its map outputs, the fetch groups that it holds, and where the other outputs are.
+ */
+final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorRuntime) {
+  private final class HeldGroup(val fetcher: TileFetcher) {
     var users = 0
     var keep = false
   }
 
   private val memos = new ConcurrentHashMap[Int, java.util.Map[AnyRef, SoftReference[FilteredChunk]]]().asScala
   private val segments = new ConcurrentHashMap[Long, Unit]().asScala
-  private val lots = mutable.Map.empty[Int, HeldGroup]
+  private val heldGroups = mutable.Map.empty[Int, HeldGroup]
   @volatile private var located = MapOutputLocations(-1, Some(Array.empty), None)
   @volatile private var dropped = false
 
-  private[executor] def buffers: ShuffleBuffers = site.buffers
+  private[executor] def buffers: ShuffleBuffers = runtime.buffers
 
-  private[executor] def server: ShuffleServer = site.files.here
+  private[executor] def server: ShuffleServer = runtime.files.here
 
   private[executor] def narrowed(source: Int): java.util.Map[AnyRef, SoftReference[FilteredChunk]] =
     memos.getOrElseUpdate(source, Collections.synchronizedMap(new WeakHashMap))
@@ -35,8 +37,8 @@ final class ExecutorJoinState private[executor] (val id: Int, site: ExecutorRunt
   private[executor] def stopIfDropped(): Unit = if (dropped) throw new CancellationException("The query has ended")
 
   private[executor] def writeSegment(tileBytes: Array[Long], blocks: Iterable[Array[Byte]]): Long = {
-    val segment = site.serials.incrementAndGet()
-    site.files.write(id, segment, tileBytes, blocks)
+    val segment = runtime.serials.incrementAndGet()
+    runtime.files.write(id, segment, tileBytes, blocks)
     segments(segment) = ()
     if (dropped) drop()
     segment
@@ -46,56 +48,57 @@ final class ExecutorJoinState private[executor] (val id: Int, site: ExecutorRunt
 
   /** Brings the outputs up to date, and perhaps takes on one of the wanted splits. */
   private[executor] def locate(task: Long, lost: Map[String, String], wanted: BitSet): Option[RemapCommand] = {
-    val answer = site.ask[MapOutputLocations](id, DriverRequest.Locate(task, located.version, lost, wanted))
+    val answer = runtime.ask[MapOutputLocations](id, DriverRequest.Locate(task, located.version, lost, wanted))
     memos.synchronized(if (answer.version > located.version) located = answer.copy(remap = None))
     answer.remap
   }
 
   /**
-   * Asks for the next slice, leaves the lot of the last, and enters that of the next. All in one step, so that the
-   * driver's idea of what is held here, and so the ledger, is never out of date.
+   * Asks for the next slice, leaves the fetch group of the last, and enters that of the next. It is all one step, so
+   * that the driver always knows what is held here, and its count of shuffled rows is exact.
    */
   private[executor] def claim(attempt: TaskAttempt, stage: Int, last: Option[Int], fetchMillis: Long)(
       open: FetchManifest => TileFetcher): (SchedulerReply, Option[TileFetcher]) =
     synchronized {
-      val answer = site.ask[SchedulerReply](id, DriverRequest.NextSlice(attempt, stage, lots.keys.toArray, fetchMillis))
+      val answer =
+        runtime.ask[SchedulerReply](id, DriverRequest.NextSlice(attempt, stage, heldGroups.keys.toArray, fetchMillis))
       val next = PartialFunction.condOpt(answer) { case work: SchedulerReply.Work =>
-        val held = lots.getOrElseUpdate(work.lot, new HeldGroup(open(work.manifest)))
+        val held = heldGroups.getOrElseUpdate(work.group, new HeldGroup(open(work.manifest)))
         held.users += 1
         held.keep = work.keep
-        held.delivery
+        held.fetcher
       }
       last.foreach(leave)
       (answer, next)
     }
 
   /**
-   * The lot stays, so that the failed attempt's slices can be redone without fetching it again. A task that was killed
-   * does not stop to move it to disk, since its query has most likely ended.
+   * Leaves a fetch group after a failure. Its tiles stay, so that the failed attempt's slices can be redone without
+   * fetching it again. A task that was killed does not stop to move it to disk, since its query has most likely ended.
    */
-  private[executor] def abandon(lot: Int, wasKilled: Boolean): Unit = synchronized {
-    val held = lots(lot)
+  private[executor] def abandon(group: Int, wasKilled: Boolean): Unit = synchronized {
+    val held = heldGroups(group)
     held.keep = true
     held.users -= 1
-    if (wasKilled && held.users == 0 && isWanted(held)) held.delivery.holding.rest() else tidy(lot)
+    if (wasKilled && held.users == 0 && isWanted(held)) held.fetcher.buffer.rest() else releaseIfUnused(group)
   }
 
-  private[executor] def leave(lot: Int): Unit = synchronized {
-    lots(lot).users -= 1
-    tidy(lot)
+  private[executor] def leave(group: Int): Unit = synchronized {
+    heldGroups(group).users -= 1
+    releaseIfUnused(group)
   }
 
   private[executor] def drop(): Unit = {
     dropped = true
-    segments.keys.foreach(segment => segments.remove(segment).foreach(_ => site.files.remove(id, segment)))
-    synchronized(lots.keys.toSeq.foreach(tidy))
+    segments.keys.foreach(segment => segments.remove(segment).foreach(_ => runtime.files.remove(id, segment)))
+    synchronized(heldGroups.keys.toSeq.foreach(releaseIfUnused))
   }
 
-  private def isWanted(held: HeldGroup): Boolean = held.keep && !dropped && !held.delivery.isSpoiled
+  private def isWanted(held: HeldGroup): Boolean = held.keep && !dropped && !held.fetcher.isCorrupt
 
-  private def tidy(lot: Int): Unit = {
-    val held = lots(lot)
-    if (held.users == 0 && isWanted(held)) Try(held.delivery.holding.shelve())
-    else if (held.users == 0) lots.remove(lot).foreach(_.delivery.holding.close())
+  private def releaseIfUnused(group: Int): Unit = {
+    val held = heldGroups(group)
+    if (held.users == 0 && isWanted(held)) Try(held.fetcher.buffer.shelve())
+    else if (held.users == 0) heldGroups.remove(group).foreach(_.fetcher.buffer.close())
   }
 }

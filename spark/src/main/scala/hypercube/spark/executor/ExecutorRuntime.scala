@@ -11,7 +11,7 @@ import hypercube.core.tile.ColumnarRows
 import org.apache.spark.SparkEnv
 import org.apache.spark.sql.hypercube.{ExecutorStorage, RpcEndpoints, ShuffleFiles}
 
-/** All that the engine keeps on one executor. It comes into being with the first task that needs it. */
+/** The engine's state and services on one executor. It is created by the first task that needs it. */
 final class ExecutorRuntime private (private val env: SparkEnv) {
   private[executor] val storage = new ExecutorStorage(env)
   private[executor] val files = new ShuffleFiles(env)
@@ -23,11 +23,11 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   private[executor] val cores = env.conf.getInt("spark.executor.cores", Runtime.getRuntime.availableProcessors)
   private val passThreads = ExecutionContext.fromExecutorService(Executors.newFixedThreadPool(cores, daemons("pass")))
 
-  /** For what only waits, such as connecting. */
+  /** Threads for work that mostly waits, such as connecting. */
   private[executor] val waitingThreads =
     ExecutionContext.fromExecutorService(Executors.newCachedThreadPool(daemons("fetch")))
 
-  private val post = new RpcEndpoints.Executor(env, order => obey(MessageSerializer.read[ExecutorCommand](order)))
+  private val rpc = new RpcEndpoints.Executor(env, command => handle(MessageSerializer.read[ExecutorCommand](command)))
 
   private val managed = new MemoryBudget {
     override def tryReserve(bytes: Long): Boolean = storage.tryReserve(bytes)
@@ -39,45 +39,45 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
 
   private[executor] val buffers = new ShuffleBuffers(managed.capped(ExecutorStorage.poolBytes(env) / 8), cores)
 
-  /** Runs an errand over one split, in a task that can scan it. */
-  def run(errand: ScanTaskDescriptor, split: Int, scan: Iterator[ColumnarRows]): PassResult = {
-    val reader = new ChunkReader(errand, round(errand.round), cache)
+  /** Runs a pass over one split, in a task that can scan it. */
+  def run(scanTask: ScanTaskDescriptor, split: Int, scan: Iterator[ColumnarRows]): PassResult = {
+    val reader = new ChunkReader(scanTask, round(scanTask.round), cache)
     val chunks = reader.cached(split).getOrElse(reader.scanned(split, scan))
-    val result = errand.pass.run(errand, round(errand.round), Iterator(split -> chunks))
+    val result = scanTask.pass.run(scanTask, round(scanTask.round), Iterator(split -> chunks))
     PassResult(env.executorId, Array(split), reader.isKept(split), Some(result))
   }
 
   /** Keeps a split of a table for all queries, and returns this executor's name and the split's rows. */
-  def keep(family: Int, split: Int, scan: Iterator[ColumnarRows]): (String, Long) =
-    (env.executorId, cache.through(family, split, scan).map(_.size.toLong).sum)
+  def keep(cacheId: Int, split: Int, scan: Iterator[ColumnarRows]): (String, Long) =
+    (env.executorId, cache.through(cacheId, split, scan).map(_.size.toLong).sum)
 
   /**
-   * A pass holds up its query on every machine, and a join only on this one. So while there are passes for every
-   * core, a join rests, though never for so long that it would seem to have stopped.
+   * A pass holds up its query on every machine, and a join only on this one. So while there are passes for every core,
+   * a join pauses, though never for so long that it would seem to have stopped.
    */
-  private[executor] def giveWay(): Unit = {
-    var rests = 0
-    while (passes.get >= cores && rests < ExecutorRuntime.MostRests) {
-      Thread.sleep(ExecutorRuntime.RestMillis)
-      rests += 1
+  private[executor] def yieldToPasses(): Unit = {
+    var pauses = 0
+    while (passes.get >= cores && pauses < ExecutorRuntime.MaxPauses) {
+      Thread.sleep(ExecutorRuntime.PauseMillis)
+      pauses += 1
     }
   }
 
   private[executor] def round(id: Int): ExecutorJoinState = rounds.getOrElseUpdate(id, new ExecutorJoinState(id, this))
 
   private[executor] def ask[T](round: Int, request: DriverRequest): T =
-    MessageSerializer.read[Any](post.ask(MessageSerializer.write((round, request)))) match {
+    MessageSerializer.read[Any](rpc.ask(MessageSerializer.write((round, request)))) match {
       case FailureReply(cause) => throw MessageSerializer.read[Throwable](cause)
       case answer => answer.asInstanceOf[T]
     }
 
-  /** Rounds are looked up as their orders arrive, so that a pass which is still queued cannot outlive a drop. */
-  private def obey(order: ExecutorCommand): Future[Array[Byte]] = order match {
-    case ExecutorCommand.RunPass(id, errand, splits) =>
+  /** Rounds are looked up as their commands arrive, so that a pass which is still queued cannot outlive a drop. */
+  private def handle(command: ExecutorCommand): Future[Array[Byte]] = command match {
+    case ExecutorCommand.RunPass(id, scanTask, splits) =>
       passes.incrementAndGet()
-      runCached(round(id), errand, splits).andThen(_ => passes.decrementAndGet())(ExecutionContext.parasitic)
-    case ExecutorCommand.Evict(families) =>
-      Future { families.foreach(cache.evict); Array.emptyByteArray }(waitingThreads)
+      runCached(round(id), scanTask, splits).andThen(_ => passes.decrementAndGet())(ExecutionContext.parasitic)
+    case ExecutorCommand.Evict(cacheIds) =>
+      Future { cacheIds.foreach(cache.evict); Array.emptyByteArray }(waitingThreads)
     case ExecutorCommand.Drop(id) =>
       val dropped = rounds.remove(id)
       Future { dropped.foreach(_.drop()); Array.emptyByteArray }(waitingThreads)
@@ -85,26 +85,26 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   }
 
   /** Rows that are already in memory need no task, whose launch would cost more than most passes do. */
-  private def runCached(site: ExecutorJoinState, errandBytes: Array[Byte], splits: Array[Int]): Future[Array[Byte]] = {
+  private def runCached(state: ExecutorJoinState, taskBytes: Array[Byte], splits: Array[Int]): Future[Array[Byte]] = {
     implicit val threads: ExecutionContext = passThreads
     ExecutorRuntime
-      .surely(MessageSerializer.read[ScanTaskDescriptor](errandBytes))
-      .flatMap { errand =>
+      .alwaysCompleting(MessageSerializer.read[ScanTaskDescriptor](taskBytes))
+      .flatMap { scanTask =>
         val groups = splits.sorted.zipWithIndex.groupMap(_._2 % cores)(_._1).values.toSeq
         Future
           .traverse(groups) { group =>
-            ExecutorRuntime.surely {
-              val reader = new ChunkReader(errand, site, cache)
+            ExecutorRuntime.alwaysCompleting {
+              val reader = new ChunkReader(scanTask, state, cache)
               // Each split is looked up as its turn comes, since one that is in hand cannot be freed by eviction.
               val read = Array.newBuilder[Int]
               val found = group.iterator.flatMap(split => reader.cached(split).map(split -> _)).tapEach(read += _._1)
-              val result = errand.underSettings(Option.when(found.hasNext)(errand.pass.run(errand, site, found)))
+              val result = scanTask.underSettings(Option.when(found.hasNext)(scanTask.pass.run(scanTask, state, found)))
               (read.result(), result)
             }
           }
           .flatMap { parts =>
-            ExecutorRuntime.surely {
-              val result = errand.pass.mergeAll(parts.flatMap(_._2))
+            ExecutorRuntime.alwaysCompleting {
+              val result = scanTask.pass.mergeAll(parts.flatMap(_._2))
               MessageSerializer.write(PassResult(env.executorId, parts.flatMap(_._1).toArray, kept = true, result))
             }(ExecutionContext.parasitic)
           }(ExecutionContext.parasitic)
@@ -122,8 +122,8 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
 }
 
 object ExecutorRuntime {
-  private val RestMillis = 4L
-  private val MostRests = 10
+  private val PauseMillis = 4L
+  private val MaxPauses = 10
   private var current: Option[ExecutorRuntime] = None
 
   def here: ExecutorRuntime = synchronized {
@@ -135,7 +135,7 @@ object ExecutorRuntime {
   }
 
   /** A future that also completes when memory runs out, so that the driver does not wait for it for ever. */
-  private def surely[T](work: => T)(implicit threads: ExecutionContext): Future[T] = Future {
+  private def alwaysCompleting[T](work: => T)(implicit threads: ExecutionContext): Future[T] = Future {
     try work
     catch { case fatal: Error => throw new IllegalStateException(fatal) }
   }

@@ -30,7 +30,7 @@ final case class JoinTaskDescriptor(
     execution: Option[String],
     query: JoinQuery,
     order: JoinOrder,
-    cargo: java.util.List[TileSchema],
+    schemas: java.util.List[TileSchema],
     tuples: TupleExpressions,
     totals: Option[GroupedOutput],
     splits: Int,
@@ -38,24 +38,24 @@ final case class JoinTaskDescriptor(
     cellBytes: Long,
     batchRows: Int)
 
-/** One task of the join: the tuples of whichever slices the placement gives it, one after another. */
-final class JoinTask(joining: JoinTaskDescriptor, scan: RDD[ColumnarRows], index: Int, task: TaskContext)
+/** One task of the join: the tuples of whichever slices the scheduler gives it, one after another. */
+final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], index: Int, task: TaskContext)
     extends Iterator[InternalRow]
     with LocalJoin.Host {
-  private val site = ExecutorRuntime.here
-  private val round = site.round(joining.round)
+  private val runtime = ExecutorRuntime.here
+  private val round = runtime.round(descriptor.round)
   private val attempt =
     new TaskAttempt(
       index,
       task.taskAttemptId(),
       round.server.executor,
-      JoinTask.reader(task, joining.execution),
-      site.serials.incrementAndGet())
+      JoinTask.reader(task, descriptor.execution),
+      runtime.serials.incrementAndGet())
 
-  private lazy val join = new LocalJoin(joining.query, joining.order, this, joining.batchRows)
-  private lazy val output = OutputProjector(joining, join)
+  private lazy val join = new LocalJoin(descriptor.query, descriptor.order, this, descriptor.batchRows)
+  private lazy val output = OutputProjector(descriptor, join)
 
-  private var lot: Option[Int] = None
+  private var group: Option[Int] = None
   private var slice: SliceRunner = _
   private var rows: Iterator[InternalRow] = Iterator.empty
   private var fetchMillis = 0L
@@ -74,28 +74,28 @@ final class JoinTask(joining: JoinTaskDescriptor, scan: RDD[ColumnarRows], index
   override def next(): InternalRow = if (hasNext) rows.next() else throw new NoSuchElementException
 
   override def condition(condition: Int, cursors: Array[AtomCursor]): BooleanSupplier = {
-    val tested = new TupleRow(joining.tuples.fields, cursors)
-    lazy val predicate = GeneratedCode.predicate(joining.tuples.conditions(condition))
+    val tested = new TupleRow(descriptor.tuples.fields, cursors)
+    lazy val predicate = GeneratedCode.predicate(descriptor.tuples.conditions(condition))
     () => { stopIfCancelled(); predicate.eval(tested) }
   }
 
-  override def pulse(): Unit = site.giveWay()
+  override def yieldToOthers(): Unit = runtime.yieldToPasses()
 
   override def stopIfCancelled(): Unit = SparkSchedulerState.stopIfKilled(task)
 
   @tailrec private def nextSlice(): Unit = {
     closeSlice()
     stopIfCancelled()
-    pulse()
-    val (answer, delivery) = round.claim(attempt, task.stageId(), lot, fetchMillis)(open)
+    yieldToOthers()
+    val (answer, fetcher) = round.claim(attempt, task.stageId(), group, fetchMillis)(open)
     fetchMillis = 0
-    lot = PartialFunction.condOpt(answer) { case work: SchedulerReply.Work => work.lot }
+    group = PartialFunction.condOpt(answer) { case work: SchedulerReply.Work => work.group }
     answer match {
       case work: SchedulerReply.Work =>
         val start = System.nanoTime
-        delivery.get.await(task, remap)
+        fetcher.get.await(task, remap)
         fetchMillis = (System.nanoTime - start) / 1000000
-        slice = new SliceRunner(delivery.get.holding, work.slice, join, site.cores)
+        slice = new SliceRunner(fetcher.get.buffer, work.slice, join, runtime.cores)
         rows = output.rows(slice)
       case pause: SchedulerReply.Wait =>
         Thread.sleep(pause.millis)
@@ -108,18 +108,22 @@ final class JoinTask(joining: JoinTaskDescriptor, scan: RDD[ColumnarRows], index
   }
 
   private def open(manifest: FetchManifest): TileFetcher = {
-    val holding =
-      new TileBuffer(manifest, joining.cargo, site.memory.capped(joining.cellBytes), () => site.storage.scratchFile())
-    new TileFetcher(holding, site, round, joining.splits, manifest.bytes.toDouble / joining.mappedBytes)
+    val buffer =
+      new TileBuffer(
+        manifest,
+        descriptor.schemas,
+        runtime.memory.capped(descriptor.cellBytes),
+        () => runtime.storage.scratchFile())
+    new TileFetcher(buffer, runtime, round, descriptor.splits, manifest.bytes.toDouble / descriptor.mappedBytes)
   }
 
-  private def remap(order: RemapCommand): Unit = {
-    val ran =
-      site.run(
-        MessageSerializer.read[ScanTaskDescriptor](order.errand),
-        order.split,
-        scan.iterator(MessageSerializer.read[Partition](order.partition), task))
-    site.ask[Any](round.id, DriverRequest.Remapped(ran.result.get.asInstanceOf[MapPassResult]))
+  private def remap(command: RemapCommand): Unit = {
+    val passResult =
+      runtime.run(
+        MessageSerializer.read[ScanTaskDescriptor](command.scanTask),
+        command.split,
+        scan.iterator(MessageSerializer.read[Partition](command.partition), task))
+    runtime.ask[Any](round.id, DriverRequest.Remapped(passResult.result.get.asInstanceOf[MapPassResult]))
   }
 
   private def closeSlice(): Unit = if (slice != null) {
@@ -131,15 +135,15 @@ final class JoinTask(joining: JoinTaskDescriptor, scan: RDD[ColumnarRows], index
   private def finish(): Unit = if (!done) {
     closeSlice()
     if (task.isFailed() || task.isInterrupted()) {
-      val worked = lot.isDefined
-      lot.foreach(round.abandon(_, task.isInterrupted()))
+      val worked = group.isDefined
+      group.foreach(round.abandon(_, task.isInterrupted()))
       // If this does not get through, the driver finds out from the scheduler.
       Try(
-        site
+        runtime
           .ask[Any](round.id, DriverRequest.Failed(attempt, failure.filter(_ => worked).map(MessageSerializer.write))))
     } else {
-      lot.foreach(round.leave)
-      site.ask[Any](round.id, DriverRequest.StoppedEarly(attempt))
+      group.foreach(round.leave)
+      runtime.ask[Any](round.id, DriverRequest.StoppedEarly(attempt))
     }
   }
 }
@@ -147,8 +151,9 @@ final class JoinTask(joining: JoinTaskDescriptor, scan: RDD[ColumnarRows], index
 private object JoinTask {
 
   /**
-   * Equal for a task and whichever redoes it. The round's own query reads each seat once, though it may make a lost
-   * output again under a new stage. Any other program may read a seat from several partitions, and each is a new reading.
+   * Identifies who reads the output, and is equal for a task and any task that redoes it. The round's own query reads
+   * each partition once, though it may recompute a lost output under a new stage. Any other program may read one
+   * partition from several of its own, and each of those counts as a new reader.
    */
   private def reader(task: TaskContext, own: Option[String]): Long = {
     val execution = Option(task.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))

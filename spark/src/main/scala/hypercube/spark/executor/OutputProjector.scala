@@ -16,12 +16,12 @@ private sealed trait OutputProjector {
 }
 
 private object OutputProjector {
-  def apply(joining: JoinTaskDescriptor, join: LocalJoin): OutputProjector =
-    joining.totals.fold[OutputProjector](new Listed(joining, join))(new Combined(joining, join, _))
+  def apply(descriptor: JoinTaskDescriptor, join: LocalJoin): OutputProjector =
+    descriptor.totals.fold[OutputProjector](new Listed(descriptor, join))(new Combined(descriptor, join, _))
 
-  private final class Listed(joining: JoinTaskDescriptor, join: LocalJoin) extends OutputProjector {
-    private val tuple = new TupleRow(joining.tuples.fields, join.cursors)
-    private val project = GeneratedCode.projection(joining.tuples.output)
+  private final class Listed(descriptor: JoinTaskDescriptor, join: LocalJoin) extends OutputProjector {
+    private val tuple = new TupleRow(descriptor.tuples.fields, join.cursors)
+    private val project = GeneratedCode.projection(descriptor.tuples.output)
 
     override def rows(run: SliceRunner): Iterator[InternalRow] = new Iterator[InternalRow] {
       private var row: InternalRow = _
@@ -43,18 +43,18 @@ private object OutputProjector {
     }
   }
 
-  private final class Combined(joining: JoinTaskDescriptor, join: LocalJoin, totals: GroupedOutput)
+  private final class Combined(descriptor: JoinTaskDescriptor, join: LocalJoin, totals: GroupedOutput)
       extends OutputProjector {
-    private val output = joining.tuples.output
-    private val fields = output.map(column => joining.tuples.fields(column.ordinal))
-    private val combiner = new PartialAggregator(join, fields.asJava, totals.sums, joining.batchRows)
+    private val output = descriptor.tuples.output
+    private val fields = output.map(column => descriptor.tuples.fields(column.ordinal))
+    private val aggregator = new PartialAggregator(join, fields.asJava, totals.sums, descriptor.batchRows)
     private val types = output.dropRight(totals.sums).map(_.dataType) ++ Seq.fill(totals.sums + 1)(LongType)
     private val project = GeneratedCode.projection(types.zipWithIndex.map { case (dataType, ordinal) =>
       BoundReference(ordinal, dataType, nullable = true)
     })
 
     override def rows(run: SliceRunner): Iterator[InternalRow] =
-      Iterator.continually(combiner.next(() => run.next())).takeWhile(_.size > 0).flatMap { groups =>
+      Iterator.continually(aggregator.next(() => run.next())).takeWhile(_.size > 0).flatMap { groups =>
         val group = new ColumnarRowView(groups)
         Iterator.tabulate(groups.size)(row => project(group.at(row)))
       }

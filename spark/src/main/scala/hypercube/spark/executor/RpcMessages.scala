@@ -16,7 +16,7 @@ sealed trait DriverRequest extends Serializable
 
 object DriverRequest {
 
-  /** Answered by the placement. `fetchMillis` is how long the attempt's last slice waited for its tiles. */
+  /** Answered by the join's scheduler. `fetchMillis` is how long the attempt's last slice waited for its tiles. */
   final case class NextSlice(attempt: TaskAttempt, stage: Int, held: Array[Int], fetchMillis: Long)
       extends DriverRequest
   final case class Failed(attempt: TaskAttempt, cause: Option[Array[Byte]]) extends DriverRequest
@@ -35,11 +35,15 @@ object DriverRequest {
   final case class Remapped(mapped: MapPassResult) extends DriverRequest
 }
 
-/** @param outputs all that there are, unless the version is the one asked with */
+/**
+ * Where the map outputs are.
+ *
+ * @param outputs all of them, or None if the caller already has this version
+ */
 final case class MapOutputLocations(version: Int, outputs: Option[Array[MapOutput]], remap: Option[RemapCommand])
 
-/** An order to map a split again, with the serialised partition of the scan and [[ScanTaskDescriptor]]. */
-final case class RemapCommand(split: Int, partition: Array[Byte], errand: Array[Byte])
+/** A command to map a split again, with the serialised partition of the scan and [[ScanTaskDescriptor]]. */
+final case class RemapCommand(split: Int, partition: Array[Byte], scanTask: Array[Byte])
 
 /** An answer that tells the task to throw. */
 final case class FailureReply(cause: Array[Byte])
@@ -50,17 +54,21 @@ sealed trait ExecutorCommand extends Serializable
 object ExecutorCommand {
 
   /** Runs a serialised [[ScanTaskDescriptor]] over those of the splits that are in memory. Answered with [[PassResult]]. */
-  final case class RunPass(round: Int, errand: Array[Byte], splits: Array[Int]) extends ExecutorCommand
-  final case class Evict(families: Seq[Int]) extends ExecutorCommand
+  final case class RunPass(round: Int, scanTask: Array[Byte], splits: Array[Int]) extends ExecutorCommand
+  final case class Evict(cacheIds: Seq[Int]) extends ExecutorCommand
 
-  /** Stops the passes that were ordered before it, and deletes the round's files. */
+  /** Stops the passes that were requested before it, and deletes the round's files. */
   final case class Drop(round: Int) extends ExecutorCommand
 
   /** Answered with the executor's free scratch space. */
   case object MeasureDisk extends ExecutorCommand
 }
 
-/** @param kept whether the executor has the splits in memory for the next pass */
+/**
+ * One executor's result of a pass over some splits.
+ *
+ * @param kept whether the executor has the splits in memory for the next pass
+ */
 final case class PassResult(executor: String, splits: Array[Int], kept: Boolean, result: Option[AnyRef])
 
 /** Java serialisation that finds the classes of this jar, and those of the task's. */

@@ -10,36 +10,36 @@ import hypercube.core.shuffle.{TileTotals, TileWriter}
 import hypercube.core.stats.{AtomSketch, StatisticsRequest}
 import hypercube.core.tile.InputChunk
 
-/** What is done with the chunks of some splits. Results merge in any order. */
+/** One pass over the chunks of some splits, which collects statistics or writes tiles. Results merge in any order. */
 sealed trait ScanPass[R <: AnyRef] extends Serializable {
 
   /** The atoms whose rows it looks at. */
   def atoms: Long
 
-  def run(errand: ScanTaskDescriptor, round: ExecutorJoinState, splits: Iterator[(Int, Iterator[InputChunk])]): R
+  def run(scanTask: ScanTaskDescriptor, round: ExecutorJoinState, splits: Iterator[(Int, Iterator[InputChunk])]): R
 
   def merge(left: R, right: R): R
 
   final def mergeAll(results: Iterable[AnyRef]): Option[R] = results.map(_.asInstanceOf[R]).reduceOption(merge)
 }
 
-/** Sketches, by the index of their probe. */
-final case class StatisticsPass(probes: Seq[StatisticsRequest]) extends ScanPass[Map[Int, AtomSketch]] {
-  override def atoms: Long = probes.map(_.twins).sum
+/** Collects statistics. Its result holds a sketch for each request, by the request's index. */
+final case class StatisticsPass(requests: Seq[StatisticsRequest]) extends ScanPass[Map[Int, AtomSketch]] {
+  override def atoms: Long = requests.map(_.twins).sum
 
   override def run(
-      errand: ScanTaskDescriptor,
+      scanTask: ScanTaskDescriptor,
       round: ExecutorJoinState,
       splits: Iterator[(Int, Iterator[InputChunk])]): Map[Int, AtomSketch] = {
     val sketches = mutable.Map.empty[Int, AtomSketch]
     for ((split, chunks) <- splits) {
-      val source = errand.sourceOf(split)
-      val reading = errand.readings(source)
+      val source = scanTask.sourceOf(split)
+      val sourceScan = scanTask.sourceScans(source)
       val open =
-        for ((probe, index) <- probes.zipWithIndex if errand.query.atom(probe.atom).source == source)
+        for ((request, index) <- requests.zipWithIndex if scanTask.query.atom(request.atom).source == source)
           yield sketches
-            .getOrElseUpdate(index, new AtomSketch(errand.query, probe))
-            .split(errand.query, split - reading.firstSplit, reading.splits, reading.selection.name)
+            .getOrElseUpdate(index, new AtomSketch(scanTask.query, request))
+            .split(scanTask.query, split - sourceScan.firstSplit, sourceScan.splits, sourceScan.selection.name)
       chunks.foreach(chunk => open.foreach(_.add(chunk)))
       open.foreach(_.close())
     }
@@ -50,25 +50,29 @@ final case class StatisticsPass(probes: Seq[StatisticsRequest]) extends ScanPass
     left ++ right.transform((index, sketch) => left.get(index).fold(sketch)(_.add(sketch)))
 }
 
-/** @param digests by split */
+/**
+ * What the map side has written.
+ *
+ * @param digests by split, a hash of its rows, to check that mapping it again gives the same
+ */
 final case class MapPassResult(totals: TileTotals, digests: Map[Int, Long], outputs: Seq[MapOutput]) {
   def bytes: Long = totals.bytes.values.sum
 
   def bytesByExecutor: Map[String, Long] = outputs.groupMapReduce(_.server.executor)(_.bytes)(_ + _)
 }
 
-/** The map side. As a `rehearsal` it packs the same tiles and throws them away, which makes an estimate exact. */
-final case class MapPass(routing: TileRouting, blockRows: Int, rehearsal: Boolean) extends ScanPass[MapPassResult] {
+/** The map side. As a `dryRun` it packs the same tiles and throws them away, which makes an estimate exact. */
+final case class MapPass(routing: TileRouting, blockRows: Int, dryRun: Boolean) extends ScanPass[MapPassResult] {
   override def atoms: Long = -1
 
   override def run(
-      errand: ScanTaskDescriptor,
+      scanTask: ScanTaskDescriptor,
       round: ExecutorJoinState,
       splits: Iterator[(Int, Iterator[InputChunk])]): MapPassResult =
-    round.buffers.lend(write(errand, round, splits, _))
+    round.buffers.lend(write(scanTask, round, splits, _))
 
   private def write(
-      errand: ScanTaskDescriptor,
+      scanTask: ScanTaskDescriptor,
       round: ExecutorJoinState,
       splits: Iterator[(Int, Iterator[InputChunk])],
       bufferBytes: Int) = {
@@ -77,9 +81,9 @@ final case class MapPass(routing: TileRouting, blockRows: Int, rehearsal: Boolea
       routing,
       blockRows,
       bufferBytes,
-      (tileBytes, blocks) => if (!rehearsal) segments += round.writeSegment(tileBytes, blocks.asScala))
+      (tileBytes, blocks) => if (!dryRun) segments += round.writeSegment(tileBytes, blocks.asScala))
     val digests = splits.map { case (split, chunks) =>
-      split -> writer.write(errand.sourceOf(split), split, chunks.asJava)
+      split -> writer.write(scanTask.sourceOf(split), split, chunks.asJava)
     }.toMap
     val totals = writer.finish()
     val output =

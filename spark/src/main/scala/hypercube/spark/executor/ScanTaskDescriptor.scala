@@ -6,26 +6,26 @@ import hypercube.spark.codegen.SourceSelection
 import org.apache.spark.broadcast.Broadcast
 import org.apache.spark.sql.internal.SQLConf
 
-/** Where a source's rows wait between passes. */
+/** How a source's rows are cached between passes. */
 sealed trait InputCaching extends Serializable
 
 object InputCaching {
 
   /** Selected, in the executors' memory, for this round. */
-  final case class ForJoin(family: Int) extends InputCaching
+  final case class ForJoin(cacheId: Int) extends InputCaching
 
   /**
    * As scanned, in the executors' memory, for any query. `columns` are those that this one reads, and `rows`
    * how many each split must have.
    */
-  final case class Shared(family: Int, columns: Seq[Int], rows: Array[Long]) extends InputCaching
+  final case class Shared(cacheId: Int, columns: Seq[Int], rows: Array[Long]) extends InputCaching
 
   /** As scanned, in Spark's own cache, because computing them again would be costly or give other rows. */
   case object BySpark extends InputCaching
 }
 
 /** One source of a round. Splits are numbered through all the sources, and this one has `splits` from `firstSplit` on. */
-final case class SourceScan(selection: SourceSelection, keeping: InputCaching, firstSplit: Int, splits: Int)
+final case class SourceScan(selection: SourceSelection, caching: InputCaching, firstSplit: Int, splits: Int)
 
 /** A key filter on an atom. A large one travels as a broadcast, which only a pass that needs it reads. */
 final case class AppliedKeyFilter(atom: Int, column: Int, filter: Either[KeyFilter, Broadcast[KeyFilter]])
@@ -38,8 +38,8 @@ final case class AppliedKeyFilter(atom: Int, column: Int, filter: Either[KeyFilt
 final case class ScanTaskDescriptor(
     round: Int,
     query: JoinQuery,
-    readings: Seq[SourceScan],
-    restrictions: Seq[AppliedKeyFilter],
+    sourceScans: Seq[SourceScan],
+    keyFilters: Seq[AppliedKeyFilter],
     pass: ScanPass[_ <: AnyRef],
     settings: Map[String, String]) {
   @transient private lazy val conf = {
@@ -51,5 +51,6 @@ final case class ScanTaskDescriptor(
   /** Spark does this for its tasks, and for no other thread. */
   def underSettings[T](work: => T): T = SQLConf.withExistingConf(conf)(work)
 
-  def sourceOf(split: Int): Int = readings.indexWhere(reading => split < reading.firstSplit + reading.splits)
+  def sourceOf(split: Int): Int =
+    sourceScans.indexWhere(sourceScan => split < sourceScan.firstSplit + sourceScan.splits)
 }

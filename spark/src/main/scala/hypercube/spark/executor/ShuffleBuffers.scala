@@ -2,13 +2,13 @@ package hypercube.spark.executor
 
 import hypercube.core.shuffle.MemoryBudget
 
-/** Room for the blocks that a thread has in hand while it maps or fetches. */
+/** Reserves memory for the blocks that a thread buffers while it maps or fetches. */
 private final class ShuffleBuffers(memory: MemoryBudget, cores: Int) {
   private val wanted = math.max(ShuffleBuffers.LeastBytes, math.min(ShuffleBuffers.MostBytes, memory.limit / cores / 2))
 
   /**
    * Tells `work` at how many bytes its buffer is full, and reserves twice that, since the last piece may overshoot.
-   * Nobody waits: when memory is short the buffer is smaller, and the least one is had without asking.
+   * Nobody waits: when memory is short the buffer is smaller, and the smallest size needs no reservation.
    */
   def lend[T](work: Int => T): T = {
     val sizes = Iterator.iterate(wanted)(_ / 2).takeWhile(_ >= ShuffleBuffers.LeastBytes)

@@ -11,44 +11,44 @@ private[spark] final class SplitCache(storage: ExecutorStorage) {
   private final class Entry(val split: Int) {
     var numbers = Vector.empty[Int]
     var whole = false
-    var spoiled = false
+    var incomplete = false
   }
 
-  private val families = mutable.Map.empty[Int, List[Entry]].withDefaultValue(Nil)
+  private val cacheIds = mutable.Map.empty[Int, List[Entry]].withDefaultValue(Nil)
 
-  def get[T](family: Int, split: Int): Option[Seq[T]] = whole(family, split).flatMap { entry =>
-    val pieces = entry.numbers.flatMap(storage.cached(family, _))
-    if (pieces.size < entry.numbers.size) discard(family, entry)
+  def get[T](cacheId: Int, split: Int): Option[Seq[T]] = whole(cacheId, split).flatMap { entry =>
+    val pieces = entry.numbers.flatMap(storage.cached(cacheId, _))
+    if (pieces.size < entry.numbers.size) discard(cacheId, entry)
     Option.when(pieces.size == entry.numbers.size)(pieces.map(_.asInstanceOf[T]))
   }
 
   /** Keeps the pieces as they are read, if they are read to the end and all fit. */
-  def through[T <: AnyRef](family: Int, split: Int, pieces: Iterator[T]): Iterator[T] = {
+  def through[T <: AnyRef](cacheId: Int, split: Int, pieces: Iterator[T]): Iterator[T] = {
     val entry = new Entry(split)
-    synchronized(families(family) ::= entry)
+    synchronized(cacheIds(cacheId) ::= entry)
     pieces.tapEach { piece =>
-      val number = if (synchronized(entry.spoiled)) None else storage.cache(family, piece)
+      val number = if (synchronized(entry.incomplete)) None else storage.cache(cacheId, piece)
       val lost = synchronized {
         entry.numbers ++= number
-        entry.spoiled || number.isEmpty
+        entry.incomplete || number.isEmpty
       }
-      if (lost) discard(family, entry)
+      if (lost) discard(cacheId, entry)
     } ++ {
-      if (has(family, split)) discard(family, entry) else synchronized { entry.whole = !entry.spoiled }
+      if (has(cacheId, split)) discard(cacheId, entry) else synchronized { entry.whole = !entry.incomplete }
       Iterator.empty
     }
   }
 
-  def has(family: Int, split: Int): Boolean = whole(family, split).isDefined
+  def has(cacheId: Int, split: Int): Boolean = whole(cacheId, split).isDefined
 
-  def evict(family: Int): Unit = synchronized(families(family)).foreach(discard(family, _))
+  def evict(cacheId: Int): Unit = synchronized(cacheIds(cacheId)).foreach(discard(cacheId, _))
 
-  private def whole(family: Int, split: Int): Option[Entry] =
-    synchronized(families(family).find(entry => entry.split == split && entry.whole))
+  private def whole(cacheId: Int, split: Int): Option[Entry] =
+    synchronized(cacheIds(cacheId).find(entry => entry.split == split && entry.whole))
 
-  private def discard(family: Int, entry: Entry): Unit = synchronized {
-    entry.spoiled = true
-    families.updateWith(family)(_.map(_.filter(_ ne entry)).filter(_.nonEmpty))
+  private def discard(cacheId: Int, entry: Entry): Unit = synchronized {
+    entry.incomplete = true
+    cacheIds.updateWith(cacheId)(_.map(_.filter(_ ne entry)).filter(_.nonEmpty))
     entry.numbers
-  }.foreach(storage.evict(family, _))
+  }.foreach(storage.evict(cacheId, _))
 }

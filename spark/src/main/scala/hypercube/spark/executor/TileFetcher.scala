@@ -13,30 +13,30 @@ import org.apache.spark.TaskContext
 import org.apache.spark.sql.hypercube.SparkSchedulerState
 
 /**
- * Brings a lot's tiles from every mapper. All the tasks that need the lot share the work.
+ * Fetches the tiles of one fetch group from every mapper. All the tasks that need the group share the work.
  *
  * What has arrived is kept whatever fails later. The splits of a lost output are mapped again by the tasks that are
  * waiting for them, so a dead machine costs no survivor a second fetch, and Spark no second attempt at the stage.
  */
 private final class TileFetcher(
-    val holding: TileBuffer,
-    site: ExecutorRuntime,
+    val buffer: TileBuffer,
+    runtime: ExecutorRuntime,
     round: ExecutorJoinState,
     splits: Int,
     shareOfBytes: Double) {
   private val arrived = new BitSet
   private val underWay = new BitSet
   private var verified = false
-  @volatile private var spoiled = false
+  @volatile private var corrupt = false
 
   /** Each executor begins with another mapper. */
   private val rotation = ThreadLocalRandom.current.nextInt(1 << 20)
 
-  def isSpoiled: Boolean = spoiled
+  def isCorrupt: Boolean = corrupt
 
   def await(task: TaskContext, remap: RemapCommand => Unit): Unit = while (!isComplete(task)) {
     SparkSchedulerState.stopIfKilled(task)
-    if (!site.buffers.lend(fetchBatch(task, _))) awaitOutputs(task, remap)
+    if (!runtime.buffers.lend(fetchBatch(task, _))) awaitOutputs(task, remap)
   }
 
   /** False if there is nothing to fetch for now. */
@@ -49,7 +49,7 @@ private final class TileFetcher(
           batch.flatMap(_.splits).foreach(underWay.clear(_))
           notifyAll()
         }
-      holding.consolidate()
+      buffer.consolidate()
     }
     batch.nonEmpty
   }
@@ -60,7 +60,7 @@ private final class TileFetcher(
     } else {
       val known = round.outputs
       round.locate(task.taskAttemptId(), Map.empty, missing) match {
-        case Some(order) => remap(order)
+        case Some(command) => remap(command)
         case None => if (round.outputs eq known) Thread.sleep(TileFetcher.PollMillis)
       }
     }
@@ -70,14 +70,14 @@ private final class TileFetcher(
     try
       synchronized {
         if (!verified && arrived.cardinality == splits) {
-          holding.verify()
+          buffer.verify()
           verified = true
         }
         verified
       }
     catch {
       case mismatch: CorruptBlockException =>
-        spoiled = true
+        corrupt = true
         round.locate(task.taskAttemptId(), round.outputs.map(_.id -> mismatch.getMessage).toMap, new BitSet)
         throw mismatch
     }
@@ -112,7 +112,7 @@ private final class TileFetcher(
   private final class Fetch(task: TaskContext, batch: Seq[MapOutput], bufferBytes: Int) {
     private final class Pending(val output: MapOutput) {
       val blocks = new java.util.ArrayList[TileBlock]
-      var pieces: Int = output.segments.length * holding.manifest.runs.size
+      var pieces: Int = output.segments.length * buffer.manifest.runs.size
       var bytes = 0L
     }
 
@@ -126,7 +126,7 @@ private final class TileFetcher(
     def run(): Unit = try {
       pending.values.filter(_.pieces == 0).toSeq.foreach(commit)
       val (local, remote) = batch.filter(_.segments.nonEmpty).partition(_.server == round.server)
-      remote.groupBy(_.server).values.foreach(outputs => site.waitingThreads.execute(() => requestPaced(outputs)))
+      remote.groupBy(_.server).values.foreach(outputs => runtime.waitingThreads.execute(() => requestPaced(outputs)))
       if (local.nonEmpty) request(segmentsOf(local))((receive _).tupled)
       while (pending.nonEmpty) {
         SparkSchedulerState.stopIfKilled(task)
@@ -147,15 +147,15 @@ private final class TileFetcher(
       val segmentBytes = 1 + outputs.map(_.bytes).sum * shareOfBytes / segments.size
       for (some <- segments.grouped(math.max(1, (bufferBytes / segmentBytes).toInt)) if !over) {
         request(some)(pieces.put)
-        val asked = some.size * holding.manifest.runs.size
+        val asked = some.size * buffer.manifest.runs.size
         while (!over && !taken(outputs.head.server).tryAcquire(asked, TileFetcher.PollMillis, TimeUnit.MILLISECONDS)) {}
       }
     }
 
     private def request(segments: Seq[(Long, MapOutput)])(deliver: ((MapOutput, Try[Array[Byte]])) => Unit): Unit = {
       val owner = segments.toMap
-      for (run <- holding.manifest.runs.asScala) {
-        site.files.read(segments.head._2.server, round.id, owner.keys.toSeq, run.from, run.to) { (segment, bytes) =>
+      for (run <- buffer.manifest.runs.asScala) {
+        runtime.files.read(segments.head._2.server, round.id, owner.keys.toSeq, run.from, run.to) { (segment, bytes) =>
           deliver((owner(segment), bytes))
         }
       }
@@ -168,7 +168,7 @@ private final class TileFetcher(
         case Success(bytes) =>
           open.bytes += bytes.length
           try {
-            open.blocks.addAll(holding.receive(bytes))
+            open.blocks.addAll(buffer.receive(bytes))
             open.pieces -= 1
             if (open.pieces == 0) commit(open)
           } catch { case damage: CorruptBlockException => discard(open, Some(damage)) }
@@ -177,7 +177,7 @@ private final class TileFetcher(
 
     private def commit(open: Pending): Unit = TileFetcher.this.synchronized {
       pending -= open.output.id
-      holding.add(open.blocks)
+      buffer.add(open.blocks)
       open.output.splits.foreach(arrived.set(_))
     }
 
@@ -192,8 +192,8 @@ private final class TileFetcher(
       pending -= open.output.id
       cause.foreach(why => round.locate(task.taskAttemptId(), Map(open.output.id -> why.toString), new BitSet))
       if (open.bytes > 0) {
-        val rows = math.ceil(open.bytes.toDouble * holding.manifest.rows / holding.manifest.bytes).toLong
-        site.ask[Any](round.id, DriverRequest.Refetch(round.server.executor, rows, open.bytes))
+        val rows = math.ceil(open.bytes.toDouble * buffer.manifest.rows / buffer.manifest.bytes).toLong
+        runtime.ask[Any](round.id, DriverRequest.Refetch(round.server.executor, rows, open.bytes))
       }
     }
   }

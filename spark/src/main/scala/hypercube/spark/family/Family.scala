@@ -34,10 +34,10 @@ private final class Family {
   /** The rounds that have yet to end, or at least to begin. */
   private def rounds: Int = synchronized(if (tries == 0) waiting.size else if (haul.isEmpty) waiting.size.min(1) else 0)
 
-  private def serve(scope: QueryScope, member: CanonicalJoin, totals: Option[GroupedOutput], audience: QueryListener)(
+  private def serve(scope: QueryScope, member: CanonicalJoin, totals: Option[GroupedOutput], listener: QueryListener)(
       join: Envelope => Haul): Option[Seq[PackedRows]] = {
     def sift(from: Haul) = from.sift(member, totals)
-    audience.heldBack(joining.lockInterruptibly())
+    listener.heldBack(joining.lockInterruptibly())
     val found =
       try
         synchronized(haul)
@@ -45,7 +45,7 @@ private final class Family {
           .toRight(envelope(member).flatMap(attempt(scope, _, join)).flatMap(sift))
       finally joining.unlock()
     val sifted = found match {
-      case Right((borrowed, tuples)) => Option.when(borrowed.isLentTo(audience))(tuples)
+      case Right((borrowed, tuples)) => Option.when(borrowed.isLentTo(listener))(tuples)
       case Left(led) => led
     }
     scope.failIfStopped()
@@ -111,13 +111,13 @@ private[spark] object Family {
       block: MultiJoin,
       totals: Option[GroupedOutput],
       tuning: HypercubeConf,
-      audience: QueryListener): Option[RDD[InternalRow]] = for {
+      listener: QueryListener): Option[RDD[InternalRow]] = for {
     families <- synchronized(Option(sessions.get(session)))
     member <- CanonicalJoin.of(block)
     family <- synchronized(families.get(Envelope.kinship(member)))
-    tuples <- family.serve(scope, member, totals, audience)(Haul.of(session, _, tuning, audience))
+    tuples <- family.serve(scope, member, totals, listener)(Haul.of(session, _, tuning, listener))
   } yield {
-    audience.moved(tuples.map(_.count.toLong).sum)
+    listener.moved(tuples.map(_.count.toLong).sum)
     new PackedRdd(session.sparkContext, tuples)
   }
 }

@@ -25,10 +25,10 @@ private final class Haul(envelope: Envelope, progress: JoinProgress, tuples: Seq
   private val kept = new SoftReference(tuples)
 
   /** Charges a query for the round, unless the estimate is more than it is allowed. Its own round may be less. */
-  def isLentTo(audience: QueryListener): Boolean = {
-    audience.borrow(progress)
-    val isAllowed = Try(audience.announce()).isSuccess
-    if (!isAllowed) audience.forget(progress)
+  def isLentTo(listener: QueryListener): Boolean = {
+    listener.borrow(progress)
+    val isAllowed = Try(listener.announce()).isSuccess
+    if (!isAllowed) listener.forget(progress)
     isAllowed
   }
 
@@ -65,41 +65,45 @@ private object Haul {
   final class Lost(cause: Throwable) extends RuntimeException(cause)
 
   /** The round has a scope of its own, so that it can fail without its leader, and its files go once it is gathered. */
-  def of(session: SparkSession, envelope: Envelope, tuning: HypercubeConf, audience: QueryListener): Haul = {
+  def of(session: SparkSession, envelope: Envelope, tuning: HypercubeConf, listener: QueryListener): Haul = {
     val members = envelope.members.size
     val progress = new JoinProgress(envelope.block.round)
-    progress.remark(
+    progress.addNote(
       f"This round serves $members%,d of the night's queries, which differ only in their constants. Each is charged for all of it.")
     var rowsHaveMoved = false
     try {
       QueryScopes.of(session.sparkContext).apart { scope =>
         val round = new MultiwayJoinExecution(session, scope, envelope.block, tuning, progress, members)
-        val mostBytes = allowance(session, envelope, tuning, round.draft)
-        val joined = round.prepare(totals = None, audience)()
+        val mostBytes = allowance(session, envelope, tuning, round.planned)
+        val joined = round.prepare(totals = None, listener)()
         rowsHaveMoved = true
         val tuples = gather(joined, schemaOf(envelope.columns), mostBytes)
-        audience.moved(tuples.map(_.count.toLong).sum)
+        listener.moved(tuples.map(_.count.toLong).sum)
         new Haul(envelope, progress, tuples)
       }
     } catch {
       case NonFatal(failure) if rowsHaveMoved => throw new Lost(failure)
       case NonFatal(failure) =>
-        audience.forget(progress)
+        listener.forget(progress)
         throw failure
     }
   }
 
   /** The bytes that the haul may take, if the draft shows that it is worth having. */
-  private def allowance(session: SparkSession, envelope: Envelope, tuning: HypercubeConf, draft: PlannedJoin): Long = {
+  private def allowance(
+      session: SparkSession,
+      envelope: Envelope,
+      tuning: HypercubeConf,
+      planned: PlannedJoin): Long = {
     val members = envelope.members.size
-    val savedNanos = saving(session, envelope.members, tuning, draft.workNanos)
-    val slots = draft.capacity.machines * draft.capacity.cores
+    val savedNanos = saving(session, envelope.members, tuning, planned.workNanos)
+    val slots = planned.capacity.machines * planned.capacity.cores
     val tupleBytes = 8.0 * (2 + envelope.columns.size)
     val worthBytes = tupleBytes * math.max(AlwaysFewTuples, savedNanos / slots / (GatherNanos + SiftNanos * members))
-    val tuples = draft.plan.fold(0.0)(_.tuples)
+    val tuples = planned.plan.fold(0.0)(_.tuples)
     // Forecasts are rough, and a haul that overflows wastes one round where one that fits saves many.
     val riskedBytes = roomBytes(members) * math.min(members, Grace)
-    if (tuples * tupleBytes > math.min(worthBytes, riskedBytes) && !tuning.means.eager) {
+    if (tuples * tupleBytes > math.min(worthBytes, riskedBytes) && !tuning.features.eager) {
       throw new NotWorthIt(f"about $tuples%,.0f tuples are too many to sift")
     }
     math.min(roomBytes(members), Grace * worthBytes).toLong
@@ -130,13 +134,13 @@ private object Haul {
         val block = member.block(member.conditions, Nil, member.output.flatMap(_.references).distinct)
         QueryScopes
           .of(session.sparkContext)
-          .apart(new MultiwayJoinExecution(session, _, block, tuning, new JoinProgress(block.round)).draft.workNanos)
+          .apart(new MultiwayJoinExecution(session, _, block, tuning, new JoinProgress(block.round)).planned.workNanos)
       }
       .scanLeft(0.0)(_ + _)
       .zipWithIndex
       .drop(1)
       .map { case (nanos, sampled) => nanos / sampled * members.size - envelopeNanos }
-      .find(_ > 0 || tuning.means.eager)
+      .find(_ > 0 || tuning.features.eager)
       .getOrElse(throw new NotWorthIt("the envelope would cost more than its members"))
 
   private def schemaOf(values: Seq[Expression]) = StructType(values.map(value => StructField("", value.dataType)))
