@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -57,6 +58,11 @@ class Engine:
         if process.returncode and answer.get("error", {}).get("code") != "OUTPUT_EXISTS":
             sys.exit(f"Could not make {out}: {answer}. See {self.log}.")
         return out
+
+
+def cores():
+    """The cores that this process may use, so `taskset` confines DuckDB and the engine alike."""
+    return len(os.sched_getaffinity(0))
 
 
 def local_data(work, transfers, seed):

@@ -1,4 +1,4 @@
-"""A night's batch, timed from the command's start to its end, against --pairwise and under faults.
+"""A night's batch, timed from the command's start to its end, against DuckDB and --pairwise, and under faults.
 
 With --kill, a machine dies when half of the results are out. That night is also held against one on a cluster that
 lacked a machine from the start.
@@ -15,19 +15,16 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import batch
 import engine
 import machine
 import night_folder
-import varied
+import yardstick
 
-WORKLOADS = {"varied": varied, "batch": batch}
 TODAY = "ts >= TIMESTAMP_NTZ '2026-12-29 00:00:00'"
 
 
 def add_options(parser):
-    parser.add_argument("--workload", choices=WORKLOADS, default="varied", help="which night (default: varied)")
-    parser.add_argument("--queries", type=int, default=200)
+    yardstick.add_options(parser)
     parser.add_argument("--warm-up", type=int, default=10, metavar="N", help="untimed queries first, on a cluster")
     parser.add_argument("--day-load", action="store_true", help="append the newest day first, and count its time")
     parser.add_argument("--loads-beside", action="store_true", help="keep loading transfers while the night runs")
@@ -40,7 +37,6 @@ def add_options(parser):
     parser.add_argument("--pairwise-sample", type=int, metavar="N", help="time --pairwise on the first N queries only")
     parser.add_argument("--pairwise-set", action="append", default=[], metavar="KEY=VALUE", help="to tune Spark")
     parser.add_argument("--parallel", type=int, help="passed to `night`")
-    parser.add_argument("--gateways", type=int, help="passed to `night`")
     machine.add_options(parser)
 
 
@@ -65,6 +61,10 @@ def measure(options, record):
             record.ratio("time / unshared", main.seconds, nights.time("unshared", "--no-share", victim=victim).seconds)
         if not options.no_pairwise:
             compare_with_pairwise(nights, main, victim, options, record)
+    if not options.no_check:  # Only now, when the engine has left the cores and the memory to DuckDB.
+        queries, seconds = yardstick.time_duckdb(record.answers, options)
+        record.figure(f"DuckDB on {engine.cores()} cores, {queries} queries: {seconds:.1f} s")
+        record.ratio(f"time of {options.queries} queries / DuckDB's of {queries}", main.seconds, [seconds])
 
 
 def alternate(nights, options):
@@ -128,9 +128,8 @@ class Nights:
     def time_once(self, name, *words, victim=None, queries=None):
         folder = self.record.folder / f"batch-{queries or self.options.queries}"
         self._write(folder, queries or self.options.queries)
-        for option in ("parallel", "gateways"):
-            if getattr(self.options, option):
-                words += (f"--{option}", getattr(self.options, option))
+        if self.options.parallel:
+            words += ("--parallel", self.options.parallel)
         self.warm_up(self.options.warm_up, *words)
         version = self.system.run("load", *self.renewal)["version"]
         doomed = victim and machine.choose(self.system, self.options, victim)
@@ -156,8 +155,8 @@ class Nights:
         if doomed:
             doomed.revive()
 
-        for file in folder.rglob("*.sql"):
-            self.record.expect(out / file.relative_to(folder).with_suffix(""), file.read_text())
+        for result, sql in yardstick.sample(folder, self.options.seed):
+            self.record.expect(out / result, sql)
         rows = night["shuffled_rows"] + night["other_rows"]
         physical = night["physical_rows"] + night["other_rows"]
         reruns = sum(query["attempts"] - 1 for query in night["queries"])
@@ -187,7 +186,7 @@ class Nights:
         return report["seconds"][0]
 
     def _write(self, folder, queries):
-        night_folder.write(folder, WORKLOADS[self.options.workload].draw(queries, self.options.seed))
+        night_folder.write(folder, yardstick.WORKLOADS[self.options.workload].draw(queries, self.options.seed))
 
     def _keep_asking(self, ended):
         while not ended.is_set():

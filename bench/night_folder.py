@@ -15,6 +15,11 @@ def write(out, queries):
         (folder / f"{place}-{name}.sql").write_text(sql)
 
 
+def read(folder):
+    """The queries below the folder: each one's SQL, by the path that its result has within a night's output."""
+    return {file.relative_to(folder).with_suffix(""): file.read_text() for file in sorted(folder.rglob("*.sql"))}
+
+
 def main(draw, usage):
     """The command line of a workload: OUT [QUERIES=2000] [SEED=1]."""
 

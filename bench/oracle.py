@@ -1,12 +1,16 @@
 """DuckDB, as the judge of answers and as the peer to beat."""
 
+import math
+import os
+import shutil
 import statistics
+import sys
 import threading
 import time
 
 import duckdb
 
-from engine import TABLES
+from engine import TABLES, cores
 
 # DuckDB's own join order runs out of memory on some rings. The order in which the queries are written never does.
 WRITTEN_ORDER = "SET disabled_optimizers = 'join_order,build_side_probe_side'"
@@ -14,49 +18,52 @@ OWN_ORDER = "SET disabled_optimizers = ''"
 
 
 class Oracle:
-    def __init__(self, data):
-        self.db = duckdb.connect(config={"temp_directory": str(data.parent / "duckdb-spill")})
-        self.answers = {}
+    """DuckDB over the generated tables. After each query, its table `answer` holds the result.
+
+    It may take half of the machine's memory unless `memory` says otherwise, and a quarter of the free disk.
+    """
+
+    def __init__(self, data, native, memory=None):
+        half_of_memory = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES") // 2
+        self.db = duckdb.connect(
+            config={
+                "threads": cores(),
+                "memory_limit": memory or f"{half_of_memory}B",
+                "temp_directory": str(data.parent / f"duckdb-spill-{os.getpid()}"),
+                "max_temp_directory_size": f"{shutil.disk_usage(data).free // 4}B",
+            }
+        )
         self.db.execute("SET enable_progress_bar = false")
         for table in TABLES:
-            self.db.execute(f"CREATE VIEW {table} AS FROM '{data / table}/*.parquet'")
+            self.db.execute(f"CREATE {'TABLE' if native else 'VIEW'} {table} AS FROM '{data / table}/*.parquet'")
 
-    def difference(self, sql, result):
-        """How many rows the Parquet files in `result` lack, and how many they have too many, as multisets."""
-        if sql not in self.answers:
-            self.db.execute(WRITTEN_ORDER)
-            self.db.execute(f"CREATE OR REPLACE TABLE latest AS {sql}")
-            self._keep_latest(sql)
-        expected, actual = self.answers[sql], f"read_parquet('{result}/*.parquet')"
-        return tuple(
-            self.db.execute(f"SELECT count(*) FROM (FROM {left} EXCEPT ALL FROM {right})").fetchone()[0]
-            for left, right in ((expected, actual), (actual, expected))
-        )
+    def answer(self, sql):
+        """Runs the query in whichever join order can finish."""
+        if all(math.isinf(self._time(order, sql)) for order in (WRITTEN_ORDER, OWN_ORDER)):
+            sys.exit(f"DuckDB ran out of memory in both join orders, on:\n{sql}")
 
     def seconds(self, sql, runs):
-        """The times of the better of the written join order and DuckDB's own, over the same Parquet files."""
+        """The times of the better of the written join order and DuckDB's own, which is stopped once it has lost."""
         written = [self._time(WRITTEN_ORDER, sql) for _ in range(runs)]
-        if float("inf") not in written:
-            self._keep_latest(sql)
         own = []
-        while len(own) < runs and float("inf") not in own:
+        while len(own) < runs and math.inf not in own:
             own.append(self._time(OWN_ORDER, sql, give_up_after=max(written)))
-        return written if float("inf") in own else min(written, own, key=statistics.median)
+        best = written if math.inf in own else min(written, own, key=statistics.median)
+        if math.inf in best:
+            sys.exit(f"DuckDB ran out of memory in both join orders, on:\n{sql}")
+        return best
 
-    def _keep_latest(self, sql):
-        self.answers[sql] = f"answer_{len(self.answers)}"
-        self.db.execute(f"ALTER TABLE latest RENAME TO {self.answers[sql]}")
-
-    def _time(self, order, sql, give_up_after=None):
+    def _time(self, order, sql, give_up_after=math.inf):
         self.db.execute(order)
-        alarm = threading.Timer(give_up_after, self.db.interrupt)
+        alarm = threading.Timer(min(give_up_after, threading.TIMEOUT_MAX / 2), self.db.interrupt)
         alarm.daemon = True
         alarm.start()
         start = time.perf_counter()
         try:
-            self.db.execute(f"CREATE OR REPLACE TABLE latest AS {sql}")
+            self.db.execute(f"CREATE OR REPLACE TABLE answer AS {sql}")
             return time.perf_counter() - start
         except (duckdb.InterruptException, duckdb.OutOfMemoryException):
-            return float("inf")
+            return math.inf
         finally:
             alarm.cancel()
+            alarm.join()  # A late interrupt must not strike the next statement.

@@ -41,7 +41,11 @@ def compare_times(files, run, options, record):
     if not options.no_pairwise:
         timers["pairwise"] = warm(options.pairwise_runs or options.runs, "pairwise", "--pairwise")
     if not options.no_check:
-        timers["DuckDB"] = lambda file: record.oracle.seconds(file.read_text(), options.runs)
+        from oracle import Oracle  # Needs DuckDB, which --no-check does without.
+
+        data = engine.local_data(options.work, options.transfers, options.seed)
+        duckdb = Oracle(data, native=False, memory=options.duckdb_memory)
+        timers["DuckDB"] = lambda file: duckdb.seconds(file.read_text(), options.runs)
 
     print(f"{'seconds (median)':28}", *(f"{name:>10}" for name in timers))
     seconds = {name: {} for name in timers}

@@ -6,23 +6,21 @@ import statistics
 import sys
 import time
 
-import engine
-
 
 class Record:
-    def __init__(self, folder, work, facts):
-        self.folder, self.work, self.facts = folder, work, facts
+    def __init__(self, folder, options, facts):
+        self.folder, self.options, self.facts = folder, options, facts
 
     @staticmethod
     def new(options):
         folder = options.work / f"{options.benchmark}-{time.strftime('%Y%m%d-%H%M%S')}"
         folder.mkdir(parents=True)
         facts = {"command": sys.argv, "transfers": options.transfers, "seed": options.seed, "answers": {}, "ratios": []}
-        return Record(folder, options.work, facts)
+        return Record(folder, options, facts)
 
     @staticmethod
-    def at(folder, work):
-        return Record(folder, work, json.loads((folder / "record.json").read_text()))
+    def at(folder, options):
+        return Record(folder, options, json.loads((folder / "record.json").read_text()))
 
     def expect(self, result, sql):
         """Notes that the folder `result` claims to answer `sql` over the generated tables."""
@@ -41,19 +39,16 @@ class Record:
         self._save()
 
     @functools.cached_property
-    def oracle(self):
-        from oracle import Oracle  # Needs DuckDB, which --no-check does without.
+    def answers(self):
+        from answers import KeptAnswers  # Needs DuckDB, which --no-check does without.
 
-        return Oracle(engine.local_data(self.work, self.facts["transfers"], self.facts["seed"]))
+        return KeptAnswers(self.options.work, self.facts["transfers"], self.facts["seed"], self.options.duckdb_memory)
 
     def finish(self, checked=True):
         """Prints the ratios, unless an answer is wrong."""
         answers = self.facts["answers"]
         if checked:
-            differences = {name: self.oracle.difference(sql, self.folder / name) for name, sql in answers.items()}
-            wrong = {name: difference for name, difference in differences.items() if any(difference)}
-            for name, (missing, extra) in wrong.items():
-                print(f"WRONG {self.folder / name}: {missing:,} rows missing, {extra:,} too many")
+            wrong = [name for name, sql in answers.items() if not self.answers.check(sql, self.folder / name)]
             if wrong:
                 sys.exit(f"{len(wrong)} of {len(answers)} answers are wrong, so no ratio counts.")
             print(f"\nAll {len(answers)} answers match DuckDB. They are in {self.folder}.")

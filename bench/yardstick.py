@@ -1,0 +1,59 @@
+"""What a night is held against: DuckDB's time for its first 200 queries, and DuckDB's answers to 200 of them."""
+
+import random
+import sys
+
+import batch
+import engine
+import night_folder
+import varied
+
+WORKLOADS = {"varied": varied, "batch": batch}
+QUERIES = 200
+
+
+def add_options(parser):
+    parser.add_argument("--workload", choices=WORKLOADS, default="varied", help="which night (default: varied)")
+    parser.add_argument("--queries", type=int, default=QUERIES)
+
+
+def sample(folder, seed):
+    """The queries whose answers are checked, as pairs of a result's path and SQL. A seed always draws the same."""
+    queries = list(night_folder.read(folder).items())
+    return sorted(random.Random(seed).sample(queries, min(QUERIES, len(queries))))
+
+
+def time_duckdb(answers, options):
+    """How many queries DuckDB is timed on, and its seconds for all of them, one after another."""
+    queries = list(WORKLOADS[options.workload].draw(min(QUERIES, options.queries), options.seed))
+    return len(queries), sum(answers.seconds(sql) for _, sql in queries)
+
+
+def keep_answers(options):
+    """Does all of DuckDB's work for a night ahead of it, and writes the night's queries."""
+    answers, folder = kept_answers(options), options.work / f"{options.workload}-{options.queries}-{options.seed}"
+    night_folder.write(folder, WORKLOADS[options.workload].draw(options.queries, options.seed))
+    print(f"The queries are in {folder}, and the answers go to {answers.folder}.")
+    queries, seconds = time_duckdb(answers, options)
+    print(f"DuckDB on {engine.cores()} cores, {queries} queries: {seconds:.1f} s")
+    for _, sql in sample(folder, options.seed):
+        answers.keep(sql)
+
+
+def check_night(options):
+    """Checks every result of a night whose answer is kept. One that was never published counts as wrong."""
+    answers, queries = kept_answers(options), night_folder.read(options.queries)
+    known = {result: sql for result, sql in queries.items() if answers.has(sql)}
+    if not known:
+        sys.exit(f"{answers.folder} has no answer to a query in {options.queries}. Run `bench/run answers` first.")
+    wrong = sum(not answers.check(sql, options.out / result) for result, sql in known.items())
+    unchecked = f" {len(queries) - len(known)} more have no kept answer." if len(known) < len(queries) else ""
+    if wrong:
+        sys.exit(f"{wrong} of {len(known)} answers are wrong.{unchecked}")
+    print(f"All {len(known)} answers match DuckDB.{unchecked}")
+
+
+def kept_answers(options):
+    from answers import KeptAnswers  # Needs DuckDB, which --no-check does without.
+
+    return KeptAnswers(options.work, options.transfers, options.seed, options.duckdb_memory)
