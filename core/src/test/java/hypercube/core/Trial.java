@@ -67,7 +67,7 @@ final class Trial {
     private final Map<Long, Long> expected;
     private final boolean combines;
     private final int splitCount;
-    private final OptimizerFeatures means;
+    private final OptimizerFeatures features;
     private final ClusterCapacity capacity;
 
     Trial(long seed) {
@@ -82,7 +82,7 @@ final class Trial {
         this.expected = answer.get();
         this.combines = random.nextInt(3) == 0;
         this.splitCount = 1 + random.nextInt(4);
-        this.means = new OptimizerFeatures(
+        this.features = new OptimizerFeatures(
                 has(Feature.SPLITTING), has(Feature.FOLDING), has(Feature.BANDS), random.nextInt(4) > 0);
         int workers = 1 + random.nextInt(random.nextInt(20) == 0 ? 2000 : 100);
         this.capacity = new ClusterCapacity(
@@ -96,13 +96,13 @@ final class Trial {
     /** Returns what the trial really met on its way to an answer that is not empty. */
     Set<Feature> check(Path scratch) throws InterruptedException {
         Splits splits = splits();
-        StatisticsCollector survey = survey(splits);
-        assertTrue(survey.passes() <= 2 * problem.query().size(), "at most two passes for each atom");
-        if (survey.isEmpty()) {
+        StatisticsCollector statistics = statistics(splits);
+        assertTrue(statistics.passes() <= 2 * problem.query().size(), "at most two passes for each atom");
+        if (statistics.isEmpty()) {
             assertEquals(Map.of(), expected, "the survey found nothing to join");
             return Set.of();
         }
-        GridPlan plan = plan(survey);
+        GridPlan plan = plan(statistics);
         Splits.Mapped mapped = splits.map(plan.grid().routing(), 1 + random.nextInt(40), rows -> rows);
         long memoryBytes = has(Feature.TINY_MEMORY) ? random.nextInt(1 << random.nextInt(15)) : Long.MAX_VALUE;
         var executor = new Executor(problem, plan, mapped, memoryBytes, 1 + random.nextInt(9), scratch);
@@ -120,9 +120,9 @@ final class Trial {
                 "wrong tuples");
         assertEquals(0, executor.reservedBytes(), "memory that was never given back");
         if (random.nextInt(4) == 0) {
-            checkDeterminism(survey, plan, splits, mapped);
+            checkDeterminism(statistics, plan, splits, mapped);
         }
-        note(Feature.PRUNING, rows(survey.profiles()) < rows(survey.unpruned()));
+        note(Feature.PRUNING, rows(statistics.profiles()) < rows(statistics.unpruned()));
         note(Feature.TINY_MEMORY, executor.spilled());
         noteRouting(plan, mapped);
         return expected.isEmpty() ? Set.of() : met;
@@ -132,18 +132,18 @@ final class Trial {
         return new Splits(problem, splitCount, combines ? InputChunk::combined : InputChunk::compacted, random);
     }
 
-    private StatisticsCollector survey(Splits splits) {
-        var survey = new StatisticsCollector(problem.query(), splits, capacity.nominalWorkers());
-        if (has(Feature.PRUNING) && means.eager()) {
-            survey.pruneEagerly();
+    private StatisticsCollector statistics(Splits splits) {
+        var statistics = new StatisticsCollector(problem.query(), splits, capacity.nominalWorkers());
+        if (has(Feature.PRUNING) && features.eager()) {
+            statistics.pruneEagerly();
         } else if (has(Feature.PRUNING)) {
-            survey.prune(profiles -> new GridPlanner(survey.query(), profiles, means, capacity).bytes());
+            statistics.prune(profiles -> new GridPlanner(statistics.query(), profiles, features, capacity).bytes());
         }
-        return survey;
+        return statistics;
     }
 
-    private GridPlan plan(StatisticsCollector survey) {
-        return new GridPlanner(survey.query(), survey.profiles(), means, capacity).plan();
+    private GridPlan plan(StatisticsCollector statistics) {
+        return new GridPlanner(statistics.query(), statistics.profiles(), features, capacity).plan();
     }
 
     /** A cell is joined whole, or piece by piece from one fetch, or as parts that each fetch for themselves. */
@@ -179,9 +179,9 @@ final class Trial {
     }
 
     /** Sketches that arrive in another order give the same plan, and rows that are read in another the same tiles. */
-    private void checkDeterminism(StatisticsCollector survey, GridPlan plan, Splits splits, Splits.Mapped mapped) {
-        GridPlan again = plan(survey(splits()));
-        assertEquals(explain(survey, plan, mapped), explain(survey, again, mapped));
+    private void checkDeterminism(StatisticsCollector statistics, GridPlan plan, Splits splits, Splits.Mapped mapped) {
+        GridPlan again = plan(statistics(splits()));
+        assertEquals(explain(statistics, plan, mapped), explain(statistics, again, mapped));
         var remapped = splits.map(again.grid().routing(), 7, rows -> {
             var shuffled = new ArrayList<>(rows);
             // Which rows are combined depends on where chunks begin, so a host must keep their order.
@@ -191,22 +191,22 @@ final class Trial {
         assertEquals(contents(plan, mapped), contents(plan, remapped));
     }
 
-    private Object explain(StatisticsCollector survey, GridPlan plan, Splits.Mapped mapped) {
-        double[] stated = survey.unpruned().stream()
+    private Object explain(StatisticsCollector statistics, GridPlan plan, Splits.Mapped mapped) {
+        double[] stated = statistics.unpruned().stream()
                 .mapToDouble(AtomStatistics::statedRows)
                 .toArray();
-        return new EstimateBuilder(survey, stated, capacity).of(plan, mapped.totals(), new long[1], 0);
+        return new EstimateBuilder(statistics, stated, capacity).of(plan, mapped.totals(), new long[1], 0);
     }
 
     /** Every row of every mapper's tiles, with its mask and weight, in a fixed order. */
     private static List<String> contents(GridPlan plan, Splits.Mapped mapped) {
         List<String> contents = new ArrayList<>();
         for (int segment = 0; segment < mapped.segments().size(); segment++) {
-            for (RoutingGroup lane : plan.grid().routing().lanes()) {
-                for (int first : lane.firstTile()) {
-                    for (int tile = first; tile < first + lane.refinement(); tile++) {
+            for (RoutingGroup group : plan.grid().routing().groups()) {
+                for (int first : group.firstTile()) {
+                    for (int tile = first; tile < first + group.refinement(); tile++) {
                         String place = segment + "/" + tile + "/";
-                        rows(lane, mapped.segments().get(segment)[tile]).forEach(row -> contents.add(place + row));
+                        rows(group, mapped.segments().get(segment)[tile]).forEach(row -> contents.add(place + row));
                     }
                 }
             }
@@ -215,7 +215,7 @@ final class Trial {
         return contents;
     }
 
-    private static List<String> rows(RoutingGroup lane, byte[] tile) {
+    private static List<String> rows(RoutingGroup group, byte[] tile) {
         List<TileBlock> blocks = new ArrayList<>();
         for (int at = 0;
                 at < tile.length;
@@ -224,10 +224,10 @@ final class Trial {
             blocks.add(new TileBlock(
                     TileBlockHeader.read(tile, at), () -> ByteBuffer.wrap(tile).position(start)));
         }
-        ColumnarRows rows = TileBlockReader.read(blocks, lane.columns(), lane.atoms());
+        ColumnarRows rows = TileBlockReader.read(blocks, group.columns(), group.atoms());
         return IntStream.range(0, rows.size())
-                .mapToObj(row -> (rows.masks() == null ? lane.atoms() : rows.masks()[row]) + " x" + rows.weight(row)
-                        + IntStream.of(lane.columns())
+                .mapToObj(row -> (rows.masks() == null ? group.atoms() : rows.masks()[row]) + " x" + rows.weight(row)
+                        + IntStream.of(group.columns())
                                 .mapToObj(column -> Row.word(rows.columns()[column], column, row))
                                 .toList())
                 .toList();
@@ -238,15 +238,15 @@ final class Trial {
                 Feature.FOLDING,
                 plan.grid().cells().stream().anyMatch(cell -> cell.regions().size() > 1));
         note(Feature.PIECEWISE, plan.piecewise());
-        note(Feature.SIFTED_SLICES, plan.order().division().sifted());
+        note(Feature.SIFTED_SLICES, plan.order().partitioner().outOfCore());
         note(
                 Feature.COUNTED_ROWS,
                 !Arrays.equals(
                         mapped.totals().rows().values(),
                         mapped.totals().weights().values()));
-        for (RoutingGroup lane : plan.grid().routing().lanes()) {
-            note(Feature.SHARED_LANE, Long.bitCount(lane.atoms()) > 1);
-            for (RoutingAxis axis : lane.axes()) {
+        for (RoutingGroup group : plan.grid().routing().groups()) {
+            note(Feature.SHARED_LANE, Long.bitCount(group.atoms()) > 1);
+            for (RoutingAxis axis : group.axes()) {
                 note(Feature.BANDS, axis instanceof RoutingAxis.Banded);
                 note(Feature.SPREAD_ATOM, axis instanceof RoutingAxis.Scattered);
                 note(

@@ -27,13 +27,13 @@ public final class AtomCursor {
         this.nulls = new boolean[columns][];
     }
 
-    /** With a row for each tuple of the batch. */
+    /** The column's values, with a row for each tuple of the batch. */
     public WordColumn column(int column) {
         WordColumn known = gathered[column];
         return known != null ? known : (gathered[column] = gather(column));
     }
 
-    /** That of the tuple in hand. */
+    /** The row of the current tuple. */
     public int row() {
         return tuples.current;
     }

@@ -1,17 +1,17 @@
 package hypercube.core.join;
 
-/** One atom as the loops see it: the shape of its index, and the index of the region in hand. */
+/** One atom as the loops see it: the schema of its index, and the index of the region in hand. */
 final class AtomTrie {
     final int atom;
-    final IndexSchema shape;
+    final IndexSchema schema;
     TrieIndex index;
 
-    AtomTrie(int atom, IndexSchema shape) {
+    AtomTrie(int atom, IndexSchema schema) {
         this.atom = atom;
-        this.shape = shape;
+        this.schema = schema;
     }
 
-    TupleValue reading(IndexSchema.IndexColumn lane) {
-        return new TupleValue(this, shape.lanes().indexOf(lane));
+    TupleValue value(IndexSchema.IndexColumn indexColumn) {
+        return new TupleValue(this, schema.indexColumns().indexOf(indexColumn));
     }
 }

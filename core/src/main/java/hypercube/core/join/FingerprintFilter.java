@@ -3,11 +3,12 @@ package hypercube.core.join;
 import java.util.Arrays;
 
 /**
- * A set of a few scrambled keys that errs towards yes. Adding and testing take a cycle or two, and no guesswork. It
- * reads only the keys' <i>prints</i>, their highest bits, of which a cache line holds four times as many.
+ * An approximate set of a few scrambled keys, with false positives but no false negatives. Adding and testing take a
+ * cycle or two and have no branch. It reads only the keys' <i>fingerprints</i>, their highest bits, of which a cache
+ * line holds four times as many.
  */
 final class FingerprintFilter {
-    /** An array of prints has this many to spare at its end. */
+    /** An array of fingerprints has this many spare entries at its end. */
     static final int STRIDE = 8;
 
     private static final int BITS = 15;
@@ -25,18 +26,18 @@ final class FingerprintFilter {
     private char[] held;
     private long heldRange;
 
-    static char print(long key) {
+    static char fingerprint(long key) {
         return (char) (key >>> -BITS);
     }
 
     /** Takes these keys if that will pay for so many tests. Otherwise it lets everything through. */
-    boolean fill(char[] prints, int from, int to, int tests) {
-        boolean isHeld = prints == held && TrieIndex.range(from, to) == heldRange;
+    boolean fill(char[] fingerprints, int from, int to, int tests) {
+        boolean isHeld = fingerprints == held && TrieIndex.range(from, to) == heldRange;
         inUse = to - from <= MOST_KEYS
                 && tests <= TESTS_PER_SEARCH * (to - from)
                 && (isHeld || to - from <= TESTS_PER_SEARCH * (long) tests);
         if (inUse && !isHeld) {
-            hold(prints, TrieIndex.range(from, to));
+            hold(fingerprints, TrieIndex.range(from, to));
         }
         return inUse;
     }
@@ -67,18 +68,18 @@ final class FingerprintFilter {
     }
 
     /** The first position from {@code from} on whose key may be in the set, or {@code to}. */
-    int next(char[] prints, int from, int to) {
+    int next(char[] fingerprints, int from, int to) {
         if (!inUse) {
             return from;
         }
         int at = from;
-        while (at < to && stamps[prints[at] & MASK] != stamp) {
+        while (at < to && stamps[fingerprints[at] & MASK] != stamp) {
             at++;
         }
         return at;
     }
 
-    private void hold(char[] prints, long range) {
+    private void hold(char[] fingerprints, long range) {
         if (++stamp == 0) {
             Arrays.fill(stamps, stamp++);
         }
@@ -86,11 +87,11 @@ final class FingerprintFilter {
         int at = TrieIndex.from(range);
         do {
             for (int i = 0; i < STRIDE; i++) {
-                stamps[prints[at + i] & MASK] = current;
+                stamps[fingerprints[at + i] & MASK] = current;
             }
         } while ((at += STRIDE) < TrieIndex.to(range));
-        if (held != prints) {
-            held = prints;
+        if (held != fingerprints) {
+            held = fingerprints;
         }
         heldRange = range;
     }

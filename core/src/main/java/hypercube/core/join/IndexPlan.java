@@ -10,79 +10,79 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * The index that an order needs for each atom.
+ * Says which index a join order needs for each atom.
  *
  * @param twin an atom whose index would do for the first atom as well, if they have the same rows; or -1
  */
 record IndexPlan(List<IndexSchema> byAtom, int first, int twin) {
     static IndexPlan of(JoinQuery query, JoinOrder order) {
         int first = ((JoinOrder.Scan) order.steps().get(0)).atom();
-        List<IndexSchema> shapes = new ArrayList<>();
-        IntStream.range(0, query.size()).forEach(atom -> shapes.add(shape(query, order, atom)));
-        IndexSchema own = shapes.get(first);
+        List<IndexSchema> schemas = new ArrayList<>();
+        IntStream.range(0, query.size()).forEach(atom -> schemas.add(schema(query, order, atom)));
+        IndexSchema own = schemas.get(first);
         int twin = IntStream.range(0, query.size())
                 .filter(atom -> query.atom(atom).source() == query.atom(first).source())
-                .filter(atom -> shapes.get(atom).canStandFor(own))
+                .filter(atom -> schemas.get(atom).canStandFor(own))
                 .findFirst()
                 .orElse(-1);
         if (twin >= 0) {
-            shapes.set(
+            schemas.set(
                     first,
                     new IndexSchema(
-                            shapes.get(twin).lanes(),
+                            schemas.get(twin).indexColumns(),
                             own.sortedKeys(),
                             false,
                             own.copied(),
                             own.classes(),
-                            own.division()));
+                            own.partitioner()));
         }
-        return new IndexPlan(shapes, first, twin);
+        return new IndexPlan(schemas, first, twin);
     }
 
-    private static IndexSchema shape(JoinQuery query, JoinOrder order, int atom) {
-        List<IndexSchema.IndexColumn> lanes = new ArrayList<>();
+    private static IndexSchema schema(JoinQuery query, JoinOrder order, int atom) {
+        List<IndexSchema.IndexColumn> indexColumns = new ArrayList<>();
         JoinOrder.Scan own = null;
         for (JoinOrder.Step step : order.steps()) {
             if (step instanceof JoinOrder.Narrow narrow && narrow.atom() == atom) {
-                lanes.add(key(query, atom, narrow.variable()));
+                indexColumns.add(key(query, atom, narrow.variable()));
             } else if (step instanceof JoinOrder.Intersect intersect && JoinQuery.has(intersect.atoms(), atom)) {
-                lanes.add(key(query, atom, intersect.variable()));
+                indexColumns.add(key(query, atom, intersect.variable()));
             } else if (step instanceof JoinOrder.Scan scan && scan.atom() == atom) {
                 own = scan;
             }
         }
-        int sortedKeys = lanes.size();
+        int sortedKeys = indexColumns.size();
         if (own == null) {
-            return new IndexSchema(lanes, sortedKeys, false, sortedKeys, List.of(), null);
+            return new IndexSchema(indexColumns, sortedKeys, false, sortedKeys, List.of(), null);
         }
-        lanes.addAll(readBy(query, own));
+        indexColumns.addAll(readBy(query, own));
         if (own == order.steps().get(0)) {
-            SlicePartitioner division = order.division();
+            SlicePartitioner partitioner = order.partitioner();
             return new IndexSchema(
-                    lanes,
-                    division.grouped() ? 1 : 0,
+                    indexColumns,
+                    partitioner.grouped() ? 1 : 0,
                     false,
-                    lanes.size(),
+                    indexColumns.size(),
                     query.atom(atom).columns(),
-                    division);
+                    partitioner);
         }
         boolean seeks = own.seek() != null;
-        int copied = JoinQuery.has(order.seldomRead(), atom) ? sortedKeys + (seeks ? 1 : 0) : lanes.size();
-        return new IndexSchema(lanes, sortedKeys, seeks, copied, List.of(), null);
+        int copied = JoinQuery.has(order.seldomRead(), atom) ? sortedKeys + (seeks ? 1 : 0) : indexColumns.size();
+        return new IndexSchema(indexColumns, sortedKeys, seeks, copied, List.of(), null);
     }
 
     private static Set<IndexSchema.IndexColumn> readBy(JoinQuery query, JoinOrder.Scan scan) {
-        Set<IndexSchema.IndexColumn> lanes = new LinkedHashSet<>();
+        Set<IndexSchema.IndexColumn> indexColumns = new LinkedHashSet<>();
         if (scan.seek() != null) {
-            lanes.add(IndexSchema.IndexColumn.of(scan.seek()));
+            indexColumns.add(IndexSchema.IndexColumn.of(scan.seek()));
         }
-        scan.binds().forEach(variable -> lanes.add(key(query, scan.atom(), variable)));
+        scan.binds().forEach(variable -> indexColumns.add(key(query, scan.atom(), variable)));
         ImpliedBounds.measures(query.bounds()).stream()
                 .filter(measure -> measure.atom() == scan.atom())
                 .map(IndexSchema.IndexColumn::of)
                 .sorted(Comparator.comparingInt(IndexSchema.IndexColumn::column))
-                .forEach(lanes::add);
-        return lanes;
+                .forEach(indexColumns::add);
+        return indexColumns;
     }
 
     private static IndexSchema.IndexColumn key(JoinQuery query, int atom, int variable) {

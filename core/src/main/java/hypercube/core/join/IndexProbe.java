@@ -6,7 +6,7 @@ final class IndexProbe implements TupleFilter {
     private final AtomTrie trie;
     private final int level;
     private final long[] keys;
-    private final BatchedBinarySearch bisection;
+    private final BatchedBinarySearch binarySearch;
 
     /** @param level which of the atom's keys the variable is */
     IndexProbe(TupleValue key, AtomTrie trie, int level, int capacity) {
@@ -14,7 +14,7 @@ final class IndexProbe implements TupleFilter {
         this.trie = trie;
         this.level = level;
         this.keys = new long[capacity];
-        this.bisection = new BatchedBinarySearch(level == 0 ? 0 : capacity);
+        this.binarySearch = new BatchedBinarySearch(level == 0 ? 0 : capacity);
     }
 
     @Override
@@ -23,13 +23,13 @@ final class IndexProbe implements TupleFilter {
         if (level == 0) {
             trie.index.firstKeys.lookUp(keys, batch.size, batch.blank(trie.atom), batch.passed);
         } else {
-            narrow(trie.index.lanes[level], batch.ranges(trie.atom), batch.size);
+            narrow(trie.index.indexColumns[level], batch.ranges(trie.atom), batch.size);
         }
         batch.keepMatched(trie.atom);
     }
 
     private void narrow(long[] sorted, long[] ranges, int count) {
-        long[] firsts = bisection.seek(sorted, ranges, keys, count, 0);
+        long[] firsts = binarySearch.seek(sorted, ranges, keys, count, 0);
         for (int i = 0; i < count; i++) {
             int from = TrieIndex.from(firsts[i]);
             int to = TrieIndex.to(ranges[i]);

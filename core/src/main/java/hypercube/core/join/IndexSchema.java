@@ -5,22 +5,23 @@ import hypercube.core.tile.WordHash;
 import java.util.List;
 
 /**
- * What an {@link TrieIndex} holds, as lanes of words. Atoms with the same shape and the same rows share one.
+ * What a {@link TrieIndex} holds, as columns of words. Atoms with the same schema and the same rows share one.
  *
- * @param lanes the atom's keys and measures. Those that order the rows come first.
+ * @param indexColumns the atom's keys and measures. Those that order the rows come first.
  * @param sortedKeys how many keys order the rows
- * @param seeks whether the next lane, a measure, then orders those runs that are not {@link TrieIndex#SHORT_RUN short}
- * @param copied how many of the lanes the index holds; the others are read from the rows when they are wanted
+ * @param seeks whether the next column, a measure, then orders those runs that are not
+ *     {@link TrieIndex#SHORT_RUN short}
+ * @param copied how many of the columns the index holds; the others are read from the rows when they are wanted
  * @param classes for the first atom, all its columns
- * @param division for the first atom; otherwise null
+ * @param partitioner for the first atom; otherwise null
  */
 record IndexSchema(
-        List<IndexColumn> lanes,
+        List<IndexColumn> indexColumns,
         int sortedKeys,
         boolean seeks,
         int copied,
         List<Integer> classes,
-        SlicePartitioner division) {
+        SlicePartitioner partitioner) {
     enum Kind {
         KEY,
         INTEGER,
@@ -37,7 +38,7 @@ record IndexSchema(
             return new IndexColumn(measure.column(), measure.floating() ? Kind.FLOATING : Kind.INTEGER);
         }
 
-        /** Turns the column's words into the lane's. */
+        /** Encodes the words of an input column as the index holds them. */
         void encode(long[] words, int count) {
             if (kind == Kind.KEY) {
                 for (int i = 0; i < count; i++) {
@@ -52,23 +53,23 @@ record IndexSchema(
         }
     }
 
-    int sortedLanes() {
+    int sortedColumns() {
         return sortedKeys + (seeks ? 1 : 0);
     }
 
     boolean canStandFor(IndexSchema first) {
-        return division == null
+        return partitioner == null
                 && sortedKeys > 0
-                && copied == lanes.size()
+                && copied == indexColumns.size()
                 && first.isKeyed()
-                && first.division.heavy().isEmpty()
-                && lanes.get(0).equals(first.lanes.get(0))
-                && lanes.size() == first.lanes.size()
-                && lanes.containsAll(first.lanes);
+                && first.partitioner.heavy().isEmpty()
+                && indexColumns.get(0).equals(first.indexColumns.get(0))
+                && indexColumns.size() == first.indexColumns.size()
+                && indexColumns.containsAll(first.indexColumns);
     }
 
     /** Whether the rows are in partitions by the first key. */
     boolean isKeyed() {
-        return !lanes.isEmpty() && lanes.get(0).kind == Kind.KEY;
+        return !indexColumns.isEmpty() && indexColumns.get(0).kind == Kind.KEY;
     }
 }

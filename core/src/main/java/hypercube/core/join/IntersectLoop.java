@@ -14,14 +14,14 @@ final class IntersectLoop implements JoinLoop {
     private final TupleBatch batch;
     private final TupleValue[] sides;
     private final long[][] keys;
-    private final char[][] prints;
+    private final char[][] fingerprints;
     private final long[][] given;
     private final long[][] found;
     /** Values come in order, so each side's search goes on from where its last one ended. */
     private final int[] positions;
 
     private final int[] ends;
-    private final FingerprintFilter sieve = new FingerprintFilter();
+    private final FingerprintFilter filter = new FingerprintFilter();
     /** The outer tuples that may have a value. */
     private final int[] hopeful;
 
@@ -38,7 +38,7 @@ final class IntersectLoop implements JoinLoop {
         this.batch = batch;
         this.sides = sides;
         this.keys = new long[sides.length][];
-        this.prints = new char[sides.length][];
+        this.fingerprints = new char[sides.length][];
         this.given = new long[sides.length][];
         this.found = new long[sides.length][];
         this.positions = new int[sides.length];
@@ -49,10 +49,10 @@ final class IntersectLoop implements JoinLoop {
     @Override
     public void open() {
         for (int side = 0; side < sides.length; side++) {
-            keys[side] = sides[side].trie().index.lanes[sides[side].lane()];
+            keys[side] = sides[side].trie().index.indexColumns[sides[side].indexColumn()];
             given[side] = outer.ranges(sides[side].trie().atom);
-            prints[side] = sides[side].trie().index.prints(sides[side].lane());
-            touch(prints[side], given[side]);
+            fingerprints[side] = sides[side].trie().index.fingerprints(sides[side].indexColumn());
+            touch(fingerprints[side], given[side]);
         }
         screen();
         turn = 0;
@@ -78,9 +78,9 @@ final class IntersectLoop implements JoinLoop {
 
     @Override
     public void forget() {
-        sieve.clear();
+        filter.clear();
         Arrays.fill(keys, null);
-        Arrays.fill(prints, null);
+        Arrays.fill(fingerprints, null);
     }
 
     private void touch(char[] words, long[] ranges) {
@@ -93,14 +93,17 @@ final class IntersectLoop implements JoinLoop {
         touched = sum;
     }
 
-    /** Rules most tuples out by two of the sides. The sieve keeps the one that changes less often. */
+    /**
+     * Rules most tuples out by comparing two of the sides. The fingerprint filter holds the side that changes less
+     * often.
+     */
     private void screen() {
         int kept = sides.length > 1 && changes(given[1]) < changes(given[0]) ? 1 : 0;
         int count = 0;
         for (int i = 0; i < outer.size; i++) {
             hopeful[count] = i;
             boolean may = sides.length == 1
-                    || sieve.mayMeet(prints[kept], given[kept][i], prints[1 - kept], given[1 - kept][i]);
+                    || filter.mayMeet(fingerprints[kept], given[kept][i], fingerprints[1 - kept], given[1 - kept][i]);
             count += may ? 1 : 0;
         }
         hopes = count;
@@ -142,10 +145,11 @@ final class IntersectLoop implements JoinLoop {
             }
         }
         // When a second atom has not many more, running its values past those of the first beats any search.
-        // The sieve takes whichever of the two the outer loops change less often, and then often has it already.
-        int sifted = parent > 0 && given[runnerUp][parent] == given[runnerUp][parent - 1] ? runnerUp : fewest;
-        int other = fewest + runnerUp - sifted;
-        proposer = sides.length > 1 && sieve.fill(prints[sifted], positions[sifted], ends[sifted], left(other))
+        // The filter takes whichever of the two the outer loops change less often, and then often has it already.
+        int outOfCore = parent > 0 && given[runnerUp][parent] == given[runnerUp][parent - 1] ? runnerUp : fewest;
+        int other = fewest + runnerUp - outOfCore;
+        proposer = sides.length > 1
+                        && filter.fill(fingerprints[outOfCore], positions[outOfCore], ends[outOfCore], left(other))
                 ? other
                 : fewest;
     }
@@ -158,7 +162,7 @@ final class IntersectLoop implements JoinLoop {
     private boolean propose() {
         long[] proposals = keys[proposer];
         int end = ends[proposer];
-        for (int at = positions[proposer], next; (at = sieve.next(prints[proposer], at, end)) < end; at = next) {
+        for (int at = positions[proposer], next; (at = filter.next(fingerprints[proposer], at, end)) < end; at = next) {
             if (batch.size == batch.capacity) {
                 positions[proposer] = at;
                 return false;

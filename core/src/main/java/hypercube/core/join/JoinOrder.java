@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  *
  * @param seldomRead the atoms of which so few rows are taken that their indexes had better not copy them
  */
-public record JoinOrder(List<Step> steps, SlicePartitioner division, long seldomRead) implements Serializable {
+public record JoinOrder(List<Step> steps, SlicePartitioner partitioner, long seldomRead) implements Serializable {
     public sealed interface Step extends Serializable {}
 
     /** Binds a variable to each value that all these atoms have, given what is bound so far. Each has been narrowed. */
@@ -29,7 +29,7 @@ public record JoinOrder(List<Step> steps, SlicePartitioner division, long seldom
     public record Narrow(int atom, int variable) implements Step {}
 
     public JoinOrder whileSifting() {
-        return new JoinOrder(steps, division.whileSifting(), seldomRead);
+        return new JoinOrder(steps, partitioner.whileSifting(), seldomRead);
     }
 
     /** All the query's atoms, as the steps come to them. */

@@ -7,7 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** A hash table from each scrambled key of a lane to its run of rows. */
+/** A hash table from each scrambled key of a column to its run of rows. */
 final class KeyHashTable {
     /** How far a pair may lie from its home. Random keys stay within this, so those that do not were made to collide. */
     private static final int MAX_DISTANCE = 2 * 128;

@@ -48,7 +48,7 @@ public final class LocalJoin {
     private final Host host;
     private final ParallelLoop cores;
     private final AtomTrie[] tries;
-    private final IndexPlan shapes;
+    private final IndexPlan schemas;
     private final LoopNest nest;
     private final TupleBatchView output;
     private final long[] counts;
@@ -60,9 +60,9 @@ public final class LocalJoin {
         this.order = order;
         this.host = host;
         this.cores = new ParallelLoop(host::stopIfCancelled);
-        this.shapes = IndexPlan.of(query, order);
+        this.schemas = IndexPlan.of(query, order);
         this.tries = IntStream.range(0, query.size())
-                .mapToObj(atom -> new AtomTrie(atom, shapes.byAtom().get(atom)))
+                .mapToObj(atom -> new AtomTrie(atom, schemas.byAtom().get(atom)))
                 .toArray(AtomTrie[]::new);
         this.nest = new LoopNest(
                 query,
@@ -82,7 +82,7 @@ public final class LocalJoin {
         return order;
     }
 
-    /** For those who prepare its inputs at length. */
+    /** Lets other work go first. Call it now and then while preparing inputs takes long. */
     public void yieldToOthers() {
         host.stopIfCancelled();
         host.yieldToOthers();
@@ -103,7 +103,8 @@ public final class LocalJoin {
             if (trie.index.all() == 0) {
                 return;
             }
-            boolean divides = trie.atom == shapes.first() && !order.division().sifted();
+            boolean divides =
+                    trie.atom == schemas.first() && !order.partitioner().outOfCore();
             nest.root.blank(trie.atom)[0] = divides ? trie.index.of(parts) : trie.index.all();
         }
         nest.root.size = 1;
@@ -135,9 +136,9 @@ public final class LocalJoin {
         ColumnarRows rows = input.rows(cores);
         boolean servesAll = rows.masks() == null;
         boolean borrows =
-                atom == shapes.first() && servesAll && shapes.twin() >= 0 && input.isSharedWith(shapes.twin());
-        IndexSchema shape = shapes.byAtom().get(borrows ? shapes.twin() : atom);
-        return input.index(List.of(shape, servesAll ? -1 : atom), () -> new TrieIndex(rows, atom, shape, cores));
+                atom == schemas.first() && servesAll && schemas.twin() >= 0 && input.isSharedWith(schemas.twin());
+        IndexSchema schema = schemas.byAtom().get(borrows ? schemas.twin() : atom);
+        return input.index(List.of(schema, servesAll ? -1 : atom), () -> new TrieIndex(rows, atom, schema, cores));
     }
 
     private boolean nextBatch() {

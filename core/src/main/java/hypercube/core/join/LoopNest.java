@@ -90,21 +90,21 @@ final class LoopNest {
             Measure other = upper ? bound.high() : bound.low();
             if (own.atom() == atom && JoinQuery.has(scanned, other.atom())) {
                 limits.computeIfAbsent(own, none -> new ArrayList<>())
-                        .add(new ScanLoop.Limit(bound, upper, reading(other)));
+                        .add(new ScanLoop.Limit(bound, upper, value(other)));
             }
         }
         List<ScanLoop.Window> windows = new ArrayList<>();
-        limits.forEach((measure, its) -> windows.add(new ScanLoop.Window(reading(measure), its, capacity)));
+        limits.forEach((measure, its) -> windows.add(new ScanLoop.Window(value(measure), its, capacity)));
         for (int variable : scan.binds()) {
-            values[variable] = tries[atom].reading(
+            values[variable] = tries[atom].value(
                     IndexSchema.IndexColumn.key(query.atom(atom).column(variable)));
         }
         scanned |= 1L << atom;
         return new ScanLoop(outer, batch, tries[atom], windows);
     }
 
-    private TupleValue reading(Measure measure) {
-        return tries[measure.atom()].reading(IndexSchema.IndexColumn.of(measure));
+    private TupleValue value(Measure measure) {
+        return tries[measure.atom()].value(IndexSchema.IndexColumn.of(measure));
     }
 
     /** A condition is tested at the scan of its last atom; a late one, at the last scan of all. */

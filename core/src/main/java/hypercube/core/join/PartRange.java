@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Some of a cell's work. The rows of the first atom fall into classes by their hash or that of a key, and a slice takes a range of those.
- * It gives the same tuples wherever it runs, in whatever order the rows arrived.
+ * A range of a cell's work. The rows of the first atom are hashed into classes, called parts, and a slice takes a range
+ * of them. It gives the same tuples wherever it runs, in whatever order the rows arrived.
  */
 public record PartRange(int from, int to) implements Serializable {
     static final int BITS = 8;
@@ -23,7 +23,7 @@ public record PartRange(int from, int to) implements Serializable {
                 .toList();
     }
 
-    /** 0 if a sifted division puts a row with this hash here, and otherwise 1. */
+    /** 0 if an out-of-core partitioner puts a row with this hash here, and otherwise 1. */
     public long excludes(long hash) {
         int part = (int) hash >>> -BITS;
         return (part - from | to - 1 - part) >>> 31;

@@ -41,7 +41,7 @@ public final class PartialAggregator {
     private byte[] heap = {};
     private int heapBytes;
     private int groups;
-    /** That of the last tuple. */
+    /** The slot of the last tuple. */
     private int slot;
     /** How often the tuple in hand is still to be added. */
     private long owed;

@@ -12,8 +12,8 @@ final class PartitionSorter {
     private static final int WORTH_PRESORTING_ROWS = 4;
     private static final int PRESORT_BITS = 9;
 
-    private final IndexSchema shape;
-    private final long[][] lanes;
+    private final IndexSchema schema;
+    private final long[][] indexColumns;
     private final int[] rows;
     private final Runnable stopIfCancelled;
     private final int[] starts = new int[(1 << PRESORT_BITS) + 1];
@@ -26,9 +26,9 @@ final class PartitionSorter {
     private int[] order = {};
     private long[] words = {};
 
-    PartitionSorter(IndexSchema shape, long[][] lanes, int[] rows, Runnable stopIfCancelled) {
-        this.shape = shape;
-        this.lanes = lanes;
+    PartitionSorter(IndexSchema schema, long[][] indexColumns, int[] rows, Runnable stopIfCancelled) {
+        this.schema = schema;
+        this.indexColumns = indexColumns;
         this.rows = rows;
         this.stopIfCancelled = stopIfCancelled;
     }
@@ -41,19 +41,19 @@ final class PartitionSorter {
         }
         makeRoom(size);
         int groups = 1;
-        if (shape.sortedKeys() == 0) {
+        if (schema.sortedKeys() == 0) {
             Arrays.setAll(order, i -> from + i);
             sortRun(0, size, 0);
         } else {
-            groups = group(lanes[0], from, size);
+            groups = group(indexColumns[0], from, size);
             if (groups == size) {
                 return groups;
             }
             place(from, size, groups);
             sortGroups(groups);
         }
-        for (long[] lane : lanes) {
-            permute(lane, from, size);
+        for (long[] indexColumn : indexColumns) {
+            permute(indexColumn, from, size);
         }
         for (int i = 0; i < size; i++) {
             order[i] = rows[order[i]];
@@ -65,7 +65,7 @@ final class PartitionSorter {
     private void makeRoom(int size) {
         if (order.length < size) {
             int room = size + size / 8;
-            int grouped = shape.sortedKeys() == 0 ? 0 : room;
+            int grouped = schema.sortedKeys() == 0 ? 0 : room;
             slots = new int[slotCount(grouped)];
             groupOf = new int[grouped];
             ends = new int[grouped + 2];
@@ -109,7 +109,7 @@ final class PartitionSorter {
             ends[group + 1] += ends[group];
         }
         if (needsSorting(1, size / groups) && size / groups >= WORTH_PRESORTING_ROWS) {
-            presort(lanes[1], from, size);
+            presort(indexColumns[1], from, size);
             for (int i = 0; i < size; i++) {
                 order[ends[groupOf[slots[i]]]++] = from + slots[i];
             }
@@ -121,23 +121,23 @@ final class PartitionSorter {
     }
 
     /** Leaves the rows in {@code slots}, roughly in order. Groups that are filled so have little left to mispredict. */
-    private void presort(long[] lane, int from, int size) {
+    private void presort(long[] indexColumn, int from, int size) {
         long least = Long.MAX_VALUE;
         long most = Long.MIN_VALUE;
         for (int i = from; i < from + size; i++) {
-            least = Math.min(least, lane[i]);
-            most = Math.max(most, lane[i]);
+            least = Math.min(least, indexColumn[i]);
+            most = Math.max(most, indexColumn[i]);
         }
         int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(most - least) - PRESORT_BITS);
         Arrays.fill(starts, 0);
         for (int i = 0; i < size; i++) {
-            starts[1 + (int) (lane[from + i] - least >>> shift)]++;
+            starts[1 + (int) (indexColumn[from + i] - least >>> shift)]++;
         }
         for (int bucket = 1; bucket < starts.length; bucket++) {
             starts[bucket] += starts[bucket - 1];
         }
         for (int i = 0; i < size; i++) {
-            slots[starts[(int) (lane[from + i] - least >>> shift)]++] = i;
+            slots[starts[(int) (indexColumn[from + i] - least >>> shift)]++] = i;
         }
     }
 
@@ -149,29 +149,30 @@ final class PartitionSorter {
         }
     }
 
-    private boolean needsSorting(int lane, int run) {
-        return lane < shape.sortedLanes() && run > (lane < shape.sortedKeys() ? 1 : TrieIndex.SHORT_RUN);
+    private boolean needsSorting(int indexColumn, int run) {
+        return indexColumn < schema.sortedColumns()
+                && run > (indexColumn < schema.sortedKeys() ? 1 : TrieIndex.SHORT_RUN);
     }
 
-    /** Sorts by one lane, and then each run of equal words by the next. */
-    private void sortRun(int from, int to, int lane) {
-        long[] held = lanes[lane];
+    /** Sorts by one column, and then each run of equal words by the next. */
+    private void sortRun(int from, int to, int indexColumn) {
+        long[] held = indexColumns[indexColumn];
         for (int i = from; i < to; i++) {
             words[i] = held[order[i]];
         }
         SortedArrays.sort(words, order, from, to, stopIfCancelled);
-        for (int start = from, end; start < to && needsSorting(lane + 1, to - start); start = end) {
+        for (int start = from, end; start < to && needsSorting(indexColumn + 1, to - start); start = end) {
             end = SortedArrays.endOfRun(words, start, to);
-            if (needsSorting(lane + 1, end - start)) {
-                sortRun(start, end, lane + 1);
+            if (needsSorting(indexColumn + 1, end - start)) {
+                sortRun(start, end, indexColumn + 1);
             }
         }
     }
 
-    private void permute(long[] lane, int from, int size) {
-        System.arraycopy(lane, from, words, 0, size);
+    private void permute(long[] indexColumn, int from, int size) {
+        System.arraycopy(indexColumn, from, words, 0, size);
         for (int i = 0; i < size; i++) {
-            lane[from + i] = words[order[i] - from];
+            indexColumn[from + i] = words[order[i] - from];
         }
     }
 }

@@ -5,8 +5,8 @@ import hypercube.core.tile.ParallelLoop;
 import hypercube.core.tile.WordHash;
 
 /**
- * The lanes of the rows that serve an atom, dealt into partitions by the high bits of a hash. Scattered writes stall
- * where scattered reads overlap, so a segment is dealt out within the cache, and then copied in whole runs.
+ * The columns of the rows that serve an atom, scattered into partitions by the high bits of a hash. Scattered writes
+ * stall where scattered reads overlap, so a segment is partitioned within the cache, and then copied in whole runs.
  */
 final class RadixPartitions {
     private static final int SEGMENT_ROWS = 1 << 15;
@@ -15,24 +15,24 @@ final class RadixPartitions {
 
     final int[] starts;
     final int[] rows;
-    final long[][] lanes;
+    final long[][] indexColumns;
 
     private final ColumnarRows input;
     private final int atom;
-    private final IndexSchema shape;
+    private final IndexSchema schema;
     private final int count;
-    /** Of each row that serves the atom, from the start of its segment on. */
+    /** The partition of each row that serves the atom, from the start of its segment on. */
     private final short[] partitionOf;
     /** By segment and partition: first how many rows, and then where they go. */
     private final int[][] targets;
 
-    RadixPartitions(ColumnarRows input, int atom, IndexSchema shape, ParallelLoop cores) {
+    RadixPartitions(ColumnarRows input, int atom, IndexSchema schema, ParallelLoop cores) {
         this.input = input;
         this.atom = atom;
-        this.shape = shape;
+        this.schema = schema;
         int bits = Integer.SIZE - Integer.numberOfLeadingZeros(input.size() / PARTITION_ROWS);
-        boolean divided = shape.isKeyed() || !shape.classes().isEmpty();
-        count = divided ? 1 << Math.max(PartRange.BITS, shape.isKeyed() ? Math.min(bits, MAX_BITS) : 0) : 1;
+        boolean divided = schema.isKeyed() || !schema.classes().isEmpty();
+        count = divided ? 1 << Math.max(PartRange.BITS, schema.isKeyed() ? Math.min(bits, MAX_BITS) : 0) : 1;
         int segments = (input.size() + SEGMENT_ROWS - 1) / SEGMENT_ROWS;
         partitionOf = new short[input.size()];
         targets = new int[segments][count];
@@ -49,9 +49,9 @@ final class RadixPartitions {
             starts[partition + 1] = size;
         }
         rows = new int[size];
-        lanes = new long[shape.copied()][];
-        cores.each(lanes.length, size, lane -> lanes[lane] = new long[rows.length]);
-        cores.stretches(segments, input.size(), (first, last) -> new Scatterer().deal(first, last));
+        indexColumns = new long[schema.copied()][];
+        cores.each(indexColumns.length, size, indexColumn -> indexColumns[indexColumn] = new long[rows.length]);
+        cores.stretches(segments, input.size(), (first, last) -> new Scatterer().scatterSegments(first, last));
     }
 
     /** One thread's work on one segment after another. */
@@ -61,21 +61,21 @@ final class RadixPartitions {
         private int size;
 
         void classify(int first, int last) {
-            int[] classes = shape.classes().stream().mapToInt(column -> column).toArray();
+            int[] classes = schema.classes().stream().mapToInt(column -> column).toArray();
             for (int segment = first; segment < last; segment++) {
                 select(segment);
-                if (shape.isKeyed()) {
-                    hashKeys(input.words(shape.lanes().get(0).column()), classes);
+                if (schema.isKeyed()) {
+                    hashKeys(input.words(schema.indexColumns().get(0).column()), classes);
                 } else {
                     for (int i = 0; i < size; i++) {
                         words[i] = input.hash(classes, sources[i]);
                     }
                 }
-                tally(segment * SEGMENT_ROWS, targets[segment]);
+                histogram(segment * SEGMENT_ROWS, targets[segment]);
             }
         }
 
-        void deal(int first, int last) {
+        void scatterSegments(int first, int last) {
             int[] places = new int[sources.length];
             int[] dealt = new int[sources.length];
             int[] ends = new int[count];
@@ -86,10 +86,10 @@ final class RadixPartitions {
                     dealt[places[i]] = sources[i];
                 }
                 copy(dealt, ends, rows, targets[segment]);
-                for (int lane = 0; lane < lanes.length; lane++) {
-                    scatter(input.words(shape.lanes().get(lane).column()), places);
-                    shape.lanes().get(lane).encode(words, size);
-                    copy(words, ends, lanes[lane], targets[segment]);
+                for (int indexColumn = 0; indexColumn < indexColumns.length; indexColumn++) {
+                    scatter(input.words(schema.indexColumns().get(indexColumn).column()), places);
+                    schema.indexColumns().get(indexColumn).encode(words, size);
+                    copy(words, ends, indexColumns[indexColumn], targets[segment]);
                 }
             }
         }
@@ -110,16 +110,16 @@ final class RadixPartitions {
             for (int i = 0; i < size; i++) {
                 words[i] = WordHash.index(keys[sources[i]]);
             }
-            if (shape.division() != null && !shape.division().heavy().isEmpty()) {
+            if (schema.partitioner() != null && !schema.partitioner().heavy().isEmpty()) {
                 for (int i = 0; i < size; i++) {
-                    if (shape.division().isHeavy(keys[sources[i]])) {
+                    if (schema.partitioner().isHeavy(keys[sources[i]])) {
                         words[i] = input.hash(classes, sources[i]);
                     }
                 }
             }
         }
 
-        private void tally(int base, int[] counts) {
+        private void histogram(int base, int[] counts) {
             for (int i = 0; i < size; i++) {
                 counts[partitionOf[base + i] = (short) WordHash.range(words[i], count)]++;
             }

@@ -73,7 +73,7 @@ final class ScanLoop implements JoinLoop {
     private final Window[] windows;
     private final boolean seeksLow;
     private final boolean seeksHigh;
-    private final BatchedBinarySearch bisection;
+    private final BatchedBinarySearch binarySearch;
     /** For each outer tuple, the rows that are still to be taken. */
     private final long[] waiting;
 
@@ -86,9 +86,9 @@ final class ScanLoop implements JoinLoop {
         this.batch = batch;
         this.trie = trie;
         this.windows = windows.toArray(Window[]::new);
-        this.seeksLow = trie.shape.seeks() && windows.get(0).isLimited(false);
-        this.seeksHigh = trie.shape.seeks() && windows.get(0).isLimited(true);
-        this.bisection = new BatchedBinarySearch(outer.capacity);
+        this.seeksLow = trie.schema.seeks() && windows.get(0).isLimited(false);
+        this.seeksHigh = trie.schema.seeks() && windows.get(0).isLimited(true);
+        this.binarySearch = new BatchedBinarySearch(outer.capacity);
         this.waiting = new long[outer.capacity];
         this.words = new long[batch.capacity];
     }
@@ -100,8 +100,8 @@ final class ScanLoop implements JoinLoop {
         for (Window window : windows) {
             window.open(outer, words);
         }
-        if (trie.shape.seeks()) {
-            seek(trie.index.lanes[trie.shape.sortedKeys()], windows[0], outer.size);
+        if (trie.schema.seeks()) {
+            seek(trie.index.indexColumns[trie.schema.sortedKeys()], windows[0], outer.size);
         }
     }
 
@@ -121,13 +121,13 @@ final class ScanLoop implements JoinLoop {
     /** What is left of a long run may count as short, and is then taken whole like any other. */
     private void seek(long[] sorted, Window window, int count) {
         if (seeksLow) {
-            long[] firsts = bisection.seek(sorted, waiting, window.lows, count, TrieIndex.SHORT_RUN);
+            long[] firsts = binarySearch.seek(sorted, waiting, window.lows, count, TrieIndex.SHORT_RUN);
             for (int i = 0; i < count; i++) {
                 waiting[i] = firsts[i] & ~0xFFFF_FFFFL | TrieIndex.to(waiting[i]);
             }
         }
         if (seeksHigh) {
-            long[] lasts = bisection.seek(sorted, waiting, window.highs, count, TrieIndex.SHORT_RUN);
+            long[] lasts = binarySearch.seek(sorted, waiting, window.highs, count, TrieIndex.SHORT_RUN);
             for (int i = 0; i < count; i++) {
                 waiting[i] = waiting[i] & ~0xFFFF_FFFFL | TrieIndex.to(lasts[i]);
             }

@@ -5,15 +5,16 @@ import java.io.Serializable;
 import java.util.BitSet;
 
 /**
- * How the first atom's rows fall into {@link PartRange}: by the first variable that it binds, so that neighbours look up
- * neighbouring keys. A row goes by the hash of all its columns instead if it has no key, or one that brings much work.
+ * How the first atom's rows fall into {@link PartRange}: by the first variable that it binds, so that neighbours look
+ * up neighbouring keys. A row goes by the hash of all its columns instead if it has no key, or one that brings much
+ * work.
  *
  * @param grouped whether rows with the same key are also taken one after another
  * @param heavy which of a {@link KeyHistogram}'s {@code slots} hold such keys
- * @param sifted whether a slice's rows are picked out before they are indexed, for lack of memory. They then go by
- *     other bits of the hash, since an index needs its own to be uniform.
+ * @param outOfCore whether a slice's rows are selected before they are indexed, because memory is short. They then go
+ *     by other bits of the hash, since an index needs its own to be uniform.
  */
-public record SlicePartitioner(boolean grouped, BitSet heavy, int slots, boolean sifted) implements Serializable {
+public record SlicePartitioner(boolean grouped, BitSet heavy, int slots, boolean outOfCore) implements Serializable {
     public static final SlicePartitioner WITHOUT_KEY = new SlicePartitioner(false, new BitSet(), 1, false);
 
     public SlicePartitioner whileSifting() {

@@ -15,45 +15,45 @@ import java.util.stream.IntStream;
  * <p>A range is packed in a word, and 0 is the empty one.
  */
 public final class TrieIndex {
-    /** So few rows are sooner tested than sorted by a measure and searched. */
+    /** A run of at most this many rows is quicker to test than to sort by a measure and search. */
     static final int SHORT_RUN = 8;
 
-    /** A row's position, its print, and its part of the hash table when a key has two rows. */
+    /** A row's position, its fingerprint, and its part of the hash table when a key has two rows. */
     private static final int OVERHEAD_BYTES = 22;
 
     final ColumnarRows input;
-    final long[][] lanes;
+    final long[][] indexColumns;
     /** For each position, its row in the input. */
     final int[] rows;
 
     final KeyHashTable firstKeys;
 
-    private final IndexSchema shape;
+    private final IndexSchema schema;
     private final int[] partitionStarts;
     private final long[] weightsBefore;
-    private final char[][] prints;
+    private final char[][] fingerprints;
 
     /** Indexes those of the rows that serve the atom, by radix: each partition fits the cache, and is ordered there. */
-    TrieIndex(ColumnarRows input, int atom, IndexSchema shape, ParallelLoop cores) {
-        var partitions = new RadixPartitions(input, atom, shape, cores);
+    TrieIndex(ColumnarRows input, int atom, IndexSchema schema, ParallelLoop cores) {
+        var partitions = new RadixPartitions(input, atom, schema, cores);
         this.input = input;
-        this.shape = shape;
-        this.lanes = partitions.lanes;
+        this.schema = schema;
+        this.indexColumns = partitions.indexColumns;
         this.rows = partitions.rows;
-        this.prints = new char[lanes.length][];
+        this.fingerprints = new char[indexColumns.length][];
         this.partitionStarts = partitions.starts;
         var distinct = new AtomicInteger();
-        if (shape.sortedLanes() > 0) {
+        if (schema.sortedColumns() > 0) {
             cores.stretches(partitionStarts.length - 1, rows.length, (first, last) -> {
-                var sorter = new PartitionSorter(shape, lanes, rows, cores.stopIfCancelled());
+                var sorter = new PartitionSorter(schema, indexColumns, rows, cores.stopIfCancelled());
                 for (int partition = first; partition < last; partition++) {
                     distinct.addAndGet(sorter.sort(partitionStarts[partition], partitionStarts[partition + 1]));
                 }
             });
         }
-        this.firstKeys = shape.sortedKeys() == 0 || shape.division() != null
+        this.firstKeys = schema.sortedKeys() == 0 || schema.partitioner() != null
                 ? null
-                : new KeyHashTable(lanes[0], partitionStarts, distinct.get(), cores);
+                : new KeyHashTable(indexColumns[0], partitionStarts, distinct.get(), cores);
         this.weightsBefore = input.weights() == null ? null : new long[rows.length + 1];
         if (weightsBefore != null) {
             Arrays.setAll(weightsBefore, at -> at == 0 ? 0 : weightsBefore[at - 1] + input.weight(rows[at - 1]));
@@ -112,19 +112,19 @@ public final class TrieIndex {
                 partitionStarts[parts.to() * partitions / PartRange.COUNT]);
     }
 
-    /** What a {@link FingerprintFilter} reads of a lane of keys. */
-    synchronized char[] prints(int lane) {
-        if (prints[lane] == null) {
+    /** What a {@link FingerprintFilter} reads of a column of keys. */
+    synchronized char[] fingerprints(int indexColumn) {
+        if (fingerprints[indexColumn] == null) {
             char[] made = new char[rows.length + FingerprintFilter.STRIDE];
-            long[] keys = lanes[lane];
+            long[] keys = indexColumns[indexColumn];
             ParallelLoop.UNCANCELLABLE.stretches(keys.length, keys.length, (from, to) -> {
                 for (int at = from; at < to; at++) {
-                    made[at] = FingerprintFilter.print(keys[at]);
+                    made[at] = FingerprintFilter.fingerprint(keys[at]);
                 }
             });
-            prints[lane] = made;
+            fingerprints[indexColumn] = made;
         }
-        return prints[lane];
+        return fingerprints[indexColumn];
     }
 
     /** How many rows a range stands for. */
@@ -132,19 +132,19 @@ public final class TrieIndex {
         return weightsBefore == null ? length(range) : weightsBefore[to(range)] - weightsBefore[from(range)];
     }
 
-    /** A lane's word at the start of each range. */
-    void gather(int lane, long[] ranges, int count, long[] words) {
-        if (lane < lanes.length) {
-            long[] held = lanes[lane];
+    /** A column's word at the start of each range. */
+    void gather(int indexColumn, long[] ranges, int count, long[] words) {
+        if (indexColumn < indexColumns.length) {
+            long[] held = indexColumns[indexColumn];
             for (int i = 0; i < count; i++) {
                 words[i] = held[from(ranges[i])];
             }
             return;
         }
-        long[] column = input.words(shape.lanes().get(lane).column());
+        long[] column = input.words(schema.indexColumns().get(indexColumn).column());
         for (int i = 0; i < count; i++) {
             words[i] = column[rows[from(ranges[i])]];
         }
-        shape.lanes().get(lane).encode(words, count);
+        schema.indexColumns().get(indexColumn).encode(words, count);
     }
 }

@@ -20,34 +20,35 @@ final class BandSelector {
 
     private BandSelector() {}
 
-    static List<Band> among(RelationStatistics facts) {
+    static List<Band> among(RelationStatistics statistics) {
         record Ranked(Band band, double rows, double width) {}
         List<Band> chosen = new ArrayList<>();
-        ImpliedBounds.measures(facts.query().bounds()).stream()
-                .map(anchor -> Band.around(anchor, facts.query()))
+        ImpliedBounds.measures(statistics.query().bounds()).stream()
+                .map(anchor -> Band.around(anchor, statistics.query()))
                 .filter(band -> band.reaches().size() > 1)
-                .map(band -> new Ranked(band, rows(facts, band), width(facts, band)))
+                .map(band -> new Ranked(band, rows(statistics, band), width(statistics, band)))
                 .sorted(Comparator.comparingDouble((Ranked ranked) -> -ranked.rows)
                         .thenComparingDouble(Ranked::width))
                 .map(Ranked::band)
                 .forEachOrdered(band -> {
-                    if (chosen.size() < MAX_BANDS && chosen.stream().noneMatch(other -> agree(facts, band, other))) {
+                    if (chosen.size() < MAX_BANDS
+                            && chosen.stream().noneMatch(other -> agree(statistics, band, other))) {
                         chosen.add(band);
                     }
                 });
         return chosen;
     }
 
-    private static double rows(RelationStatistics facts, Band band) {
+    private static double rows(RelationStatistics statistics, Band band) {
         return IntStream.of(JoinQuery.members(band.atoms()))
-                .mapToDouble(atom -> facts.profile(atom).rows())
+                .mapToDouble(atom -> statistics.profile(atom).rows())
                 .sum();
     }
 
     /** How much of the anchor a typical row reaches: for each atom, and for all together. */
-    private static double width(RelationStatistics facts, Band band) {
+    private static double width(RelationStatistics statistics, Band band) {
         Measure anchor = band.anchor();
-        long[] words = facts.profile(anchor.atom()).sample().column(anchor.column());
+        long[] words = statistics.profile(anchor.atom()).sample().column(anchor.column());
         long[] few = Arrays.stream(words).limit(1000).sorted().toArray();
         long typical = few[few.length / 2];
         var all = new DoubleSummaryStatistics();
@@ -61,9 +62,9 @@ final class BandSelector {
     }
 
     /** Whether, in an atom that both bands confine, pairs of rows are mostly in the same order by both, or the opposite. */
-    private static boolean agree(RelationStatistics facts, Band one, Band other) {
+    private static boolean agree(RelationStatistics statistics, Band one, Band other) {
         for (int atom : JoinQuery.members(one.atoms() & other.atoms())) {
-            RowSample sample = facts.profile(atom).sample();
+            RowSample sample = statistics.profile(atom).sample();
             Band.Reach first = one.reaches().get(atom);
             Band.Reach second = other.reaches().get(atom);
             if (first.lowColumn() == second.lowColumn()) {

@@ -11,8 +11,9 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
- * Deals one dimension's slots to its buckets, heaviest first and each to the lightest bucket. That costs no copies. A
- * slot that is too heavy for it is first cut into pieces, which does, so several sizes of piece are tried.
+ * Assigns one dimension's slots (small ranges of hashes) to its buckets, heaviest first and each to the lightest
+ * bucket. That costs no copies. A slot that is too heavy for it is first cut into pieces, which does, so several sizes
+ * of piece are tried.
  */
 final class BucketBalancer {
     private static final double FINEST_PIECE = 0.25;
@@ -59,7 +60,7 @@ final class BucketBalancer {
                         limit -> limit < heaviest * COARSER && heavy.length > 0,
                         limit -> limit * COARSER)
                 .toArray();
-        // The coarsest first: fine pieces are slow to deal, and their copies alone often rule them out.
+        // The coarsest first: fine pieces are slow to assign, and their copies alone often rule them out.
         for (int at = limits.length - 1; at >= 0; at--) {
             List<Pieces> pieces = cut(heavy, limits[at]);
             double copies = pieces.stream()
@@ -67,7 +68,7 @@ final class BucketBalancer {
                     .sum();
             double penalty = PIECE_PENALTY * pieces.get(0).weight;
             double least = mean + copies / share + penalty;
-            double score = least > bestScore ? least : Math.max(least, deal(pieces).excess + mean + penalty);
+            double score = least > bestScore ? least : Math.max(least, balance(pieces).excess + mean + penalty);
             if (score <= bestScore) {
                 bestScore = score;
                 bestLimit = limits[at];
@@ -82,7 +83,7 @@ final class BucketBalancer {
     }
 
     private Balanced within(double limit) {
-        return deal(cut(slotsAbove(0), limit));
+        return balance(cut(slotsAbove(0), limit));
     }
 
     private int[] slotsAbove(double weight) {
@@ -125,7 +126,7 @@ final class BucketBalancer {
         }
     }
 
-    private Balanced deal(List<Pieces> heaviestFirst) {
+    private Balanced balance(List<Pieces> heaviestFirst) {
         double[] loads = new double[share];
         var lightest = new PriorityQueue<Integer>(share, (left, right) -> {
             int order = Double.compare(loads[left], loads[right]);

@@ -17,7 +17,7 @@ final class BucketRefinement {
 
     /** Refinements by dimension, from none to the finest that has at most so many parts. */
     static Stream<int[]> steps(ShareAssignment shares, int maxParts) {
-        int[] none = new int[shares.layout().dimensions().size()];
+        int[] none = new int[shares.scheme().dimensions().size()];
         Arrays.fill(none, 1);
         double limit = Math.min(maxParts, (double) MAX_POINTS / shares.points());
         return Stream.iterate(none, Objects::nonNull, last -> finer(shares, last, limit));
@@ -27,34 +27,34 @@ final class BucketRefinement {
         return steps(shares, maxParts).reduce((coarse, fine) -> fine).orElseThrow();
     }
 
-    /** Of a point. */
-    static double parts(GridScheme layout, int[] refinement) {
+    /** Into how many parts a point of the grid is cut. */
+    static double parts(GridScheme scheme, int[] refinement) {
         return IntStream.range(0, refinement.length)
-                .mapToDouble(dimension -> Math.pow(refinement[dimension], layout.width(dimension)))
+                .mapToDouble(dimension -> Math.pow(refinement[dimension], scheme.width(dimension)))
                 .reduce(1, (left, right) -> left * right);
     }
 
-    /** Of one of the party's tiles. */
-    static double parts(GridScheme layout, int party, int[] refinement) {
+    /** Into how many parts one of the group's tiles is cut. */
+    static double parts(GridScheme scheme, int atomGroup, int[] refinement) {
         double parts = 1;
-        for (GridScheme.DimensionUse hold : layout.parties().get(party).holds()) {
-            parts *= refinement[hold.dimension()];
+        for (GridScheme.DimensionUse use : scheme.atomGroups().get(atomGroup).uses()) {
+            parts *= refinement[use.dimension()];
         }
         return parts;
     }
 
     /** Cuts the dimension that lightens a part most for the parts that it adds; or returns null. */
     private static int[] finer(ShareAssignment shares, int[] refinement, double limit) {
-        GridScheme layout = shares.layout();
+        GridScheme scheme = shares.scheme();
         double load = load(shares, refinement);
         int[] best = null;
         double bestGain = 0;
         for (int dimension = 0; dimension < refinement.length && load > FEWEST_ROWS; dimension++) {
             int[] finer = refinement.clone();
             finer[dimension] += 1 + finer[dimension] / 8;
-            double gain = (load - load(shares, finer)) / Math.log(parts(layout, finer) / parts(layout, refinement));
-            boolean allowed = layout.dimensions().get(dimension) instanceof GridDimension.Keys;
-            if (allowed && parts(layout, finer) <= limit && gain > bestGain) {
+            double gain = (load - load(shares, finer)) / Math.log(parts(scheme, finer) / parts(scheme, refinement));
+            boolean allowed = scheme.dimensions().get(dimension) instanceof GridDimension.Keys;
+            if (allowed && parts(scheme, finer) <= limit && gain > bestGain) {
                 best = finer;
                 bestGain = gain;
             }
@@ -63,8 +63,8 @@ final class BucketRefinement {
     }
 
     private static double load(ShareAssignment shares, int[] refinement) {
-        return shares.parties()
-                .mapToDouble(party -> shares.load(party) / parts(shares.layout(), party, refinement))
+        return shares.atomGroups()
+                .mapToDouble(atomGroup -> shares.load(atomGroup) / parts(shares.scheme(), atomGroup, refinement))
                 .sum();
     }
 }

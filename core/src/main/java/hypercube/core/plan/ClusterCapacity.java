@@ -3,15 +3,15 @@ package hypercube.core.plan;
 import java.util.OptionalInt;
 
 /**
- * What a query will run on.
+ * The machines, cores and memory that a query will run on.
  *
- * @param workers if given, lay the grid out for this many separate workers, whatever is really there
+ * @param workers if given, the grid is laid out for this many separate workers, whatever is really there
  * @param cores of one machine
  * @param memoryBytes what the cells on one machine may hold
  * @param queries how many share the machines, this one included
  */
 public record ClusterCapacity(OptionalInt workers, int machines, int cores, long memoryBytes, int queries) {
-    /** The number that a cell's rows and a key filter's copies are reckoned by. */
+    /** The number of workers by which a cell's rows and a key filter's copies are calculated. */
     public int nominalWorkers() {
         return workers.orElse(machines);
     }

@@ -14,10 +14,10 @@ import java.util.stream.IntStream;
 
 /**
  * Forecasts the busiest cell where rows have heavy keys in several columns. Even buckets make even tiles only if the
- * columns are independent, and hubs that shun or seek each other are not.
+ * columns are independent, and heavy keys that tend to occur together, or apart, are not.
  *
  * <p>A sample is too small to be counted tile by tile. So each heavy slot is a kind of key, and all light ones are one
- * more: the sample says only how often kinds occur together, and the exact tallies say where each kind goes.
+ * more: the sample says only how often kinds occur together, and the exact histograms say where each kind goes.
  */
 final class CorrelatedSkewEstimator {
     private static final int LIGHT = 0;
@@ -27,30 +27,31 @@ final class CorrelatedSkewEstimator {
 
     private CorrelatedSkewEstimator() {}
 
-    /** Whether some party has heavy slots in two columns. Without that there is nothing to forecast. */
+    /** Whether some group has heavy slots in two columns. Without that there is nothing to forecast. */
     static boolean existIn(ShareAssignment shares) {
-        return shares.parties().anyMatch(party -> {
-            List<GridScheme.DimensionUse> holds = shares.layout().parties().get(party).holds().stream()
-                    .filter(hold -> hold.column() >= 0 && shares.shares()[hold.dimension()] > 1)
+        return shares.atomGroups().anyMatch(atomGroup -> {
+            List<GridScheme.DimensionUse> uses = shares.scheme().atomGroups().get(atomGroup).uses().stream()
+                    .filter(use -> use.column() >= 0 && shares.shares()[use.dimension()] > 1)
                     .toList();
-            return holds.size() > 1
-                    && holds.stream()
-                                    .filter(hold -> hasHeavySlot(shares, party, hold))
+            return uses.size() > 1
+                    && uses.stream()
+                                    .filter(use -> hasHeavySlot(shares, atomGroup, use))
                                     .count()
                             > 1;
         });
     }
 
-    static double busiestCell(GridPartitioning cuts) {
-        ShareAssignment shares = cuts.shares();
-        var grid = new Grid(cuts, IntStream.of(shares.shares()).map(share -> 1).toArray());
+    static double busiestCell(GridPartitioning partitioning) {
+        ShareAssignment shares = partitioning.shares();
+        var grid = new Grid(
+                partitioning, IntStream.of(shares.shares()).map(share -> 1).toArray());
         Map<Integer, Double> tileRows = new HashMap<>();
-        shares.parties().forEach(party -> {
-            RoutingGroup lane = grid.routing().lanes().get(party);
-            double[] swelling = swelling(shares.facts(), lane);
-            double even = shares.tileRows(party);
+        shares.atomGroups().forEach(atomGroup -> {
+            RoutingGroup group = grid.routing().groups().get(atomGroup);
+            double[] swelling = swelling(shares.statistics(), group);
+            double even = shares.tileRows(atomGroup);
             for (int at = 0; at < swelling.length; at++) {
-                tileRows.put(lane.firstTile()[at], even * swelling[at]);
+                tileRows.put(group.firstTile()[at], even * swelling[at]);
             }
         });
         return grid.cells().stream()
@@ -60,16 +61,16 @@ final class CorrelatedSkewEstimator {
                 .orElseThrow();
     }
 
-    private static boolean hasHeavySlot(ShareAssignment shares, int party, GridScheme.DimensionUse hold) {
-        return Arrays.stream(shares.facts().slotFractions(shares.atoms(party), hold.column()))
-                .anyMatch(fraction -> GridPartitioning.isHeavy(fraction, shares.shares()[hold.dimension()]));
+    private static boolean hasHeavySlot(ShareAssignment shares, int atomGroup, GridScheme.DimensionUse use) {
+        return Arrays.stream(shares.statistics().slotFractions(shares.atoms(atomGroup), use.column()))
+                .anyMatch(fraction -> GridPartitioning.isHeavy(fraction, shares.shares()[use.dimension()]));
     }
 
-    /** For each tile of a lane, how many times the rows of an even one it has. */
-    private static double[] swelling(RelationStatistics facts, RoutingGroup lane) {
-        RowSample sample = facts.profile(facts.largest(lane.atoms())).sample();
-        List<Kinds> axes = lane.axes().stream()
-                .map(axis -> kinds(facts, lane, axis, sample))
+    /** For each tile of a routing group, how many times the rows of an even one it has. */
+    private static double[] swelling(RelationStatistics statistics, RoutingGroup group) {
+        RowSample sample = statistics.profile(statistics.largest(group.atoms())).sample();
+        List<Kinds> axes = group.axes().stream()
+                .map(axis -> kinds(statistics, group, axis, sample))
                 .toList();
         Map<List<double[]>, Integer> together = new LinkedHashMap<>();
         IntStream.range(0, sample.size())
@@ -77,7 +78,7 @@ final class CorrelatedSkewEstimator {
                         .map(kinds -> kinds.byBucket.get(kinds.byEntry[entry]))
                         .toList())
                 .forEach(kinds -> together.merge(kinds, 1, Integer::sum));
-        double[] swelling = new double[lane.firstTile().length];
+        double[] swelling = new double[group.firstTile().length];
         together.forEach((kinds, entries) -> scatter((double) entries / sample.size(), kinds, 0, swelling));
         return swelling;
     }
@@ -99,13 +100,13 @@ final class CorrelatedSkewEstimator {
         }
     }
 
-    private static Kinds kinds(RelationStatistics facts, RoutingGroup lane, RoutingAxis axis, RowSample sample) {
+    private static Kinds kinds(RelationStatistics statistics, RoutingGroup group, RoutingAxis axis, RowSample sample) {
         if (!(axis instanceof RoutingAxis.Hashed hashed)) {
             double[] even = new double[axis.share()];
             Arrays.fill(even, 1);
             return new Kinds(new int[sample.size()], Map.of(LIGHT, even));
         }
-        double[] fractions = facts.slotFractions(lane.atoms(), hashed.column());
+        double[] fractions = statistics.slotFractions(group.atoms(), hashed.column());
         int[] kindOf = new int[fractions.length];
         Arrays.setAll(kindOf, slot -> GridPartitioning.isHeavy(fractions[slot], axis.share()) ? 1 + slot : LIGHT);
         int[] byEntry = Arrays.stream(sample.column(hashed.column()))

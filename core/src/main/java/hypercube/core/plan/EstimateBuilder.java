@@ -14,17 +14,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Puts a block's estimate together from its survey, its plan and its mappers' counts. */
+/** Puts a block's estimate together from its statistics, its plan and its mappers' counts. */
 public final class EstimateBuilder {
-    private final StatisticsCollector survey;
+    private final StatisticsCollector collector;
     private final JoinQuery query;
     private final double[] statedRows;
     private final ClusterCapacity capacity;
 
     /** @param statedRows by atom, its rows under the query's own filters alone */
-    public EstimateBuilder(StatisticsCollector survey, double[] statedRows, ClusterCapacity capacity) {
-        this.survey = survey;
-        this.query = survey.query();
+    public EstimateBuilder(StatisticsCollector collector, double[] statedRows, ClusterCapacity capacity) {
+        this.collector = collector;
+        this.query = collector.query();
         this.statedRows = statedRows;
         this.capacity = capacity;
     }
@@ -44,15 +44,15 @@ public final class EstimateBuilder {
         plan.grid().cells().stream()
                 .flatMapToInt(cell -> IntStream.of(cell.productive(tileRows).tiles()))
                 .forEach(tile -> shipped[tile] += tileRows[tile]);
-        var facts = new RelationStatistics(query, survey.profiles());
+        var statistics = new RelationStatistics(query, collector.profiles());
         double[] copies = new double[query.size()];
-        for (RoutingGroup lane : plan.grid().routing().lanes()) {
-            double rows = IntStream.of(lane.firstTile())
-                    .flatMap(first -> IntStream.range(first, first + lane.refinement()))
+        for (RoutingGroup group : plan.grid().routing().groups()) {
+            double rows = IntStream.of(group.firstTile())
+                    .flatMap(first -> IntStream.range(first, first + group.refinement()))
                     .mapToLong(tile -> shipped[tile])
                     .sum();
-            IntStream.of(JoinQuery.members(lane.atoms()))
-                    .forEach(atom -> copies[atom] = rows / facts.rows(lane.atoms()));
+            IntStream.of(JoinQuery.members(group.atoms()))
+                    .forEach(atom -> copies[atom] = rows / statistics.rows(group.atoms()));
         }
         List<String> notes = new ArrayList<>(filterNotes());
         notes.addAll(plan.notes());
@@ -70,17 +70,18 @@ public final class EstimateBuilder {
     private List<String> filterNotes() {
         double stated = Arrays.stream(statedRows).sum();
         double surveyed =
-                survey.unpruned().stream().mapToDouble(AtomStatistics::rows).sum();
+                collector.unpruned().stream().mapToDouble(AtomStatistics::rows).sum();
         List<String> notes = new ArrayList<>();
         if (surveyed < 0.99 * stated) {
             notes.add("Filters derived from the conditions, and sending equal rows once, leave %,.0f of %,.0f rows."
                     .formatted(surveyed, stated));
         }
-        if (survey.filters() > 0) {
-            double pruned =
-                    survey.profiles().stream().mapToDouble(AtomStatistics::rows).sum();
+        if (collector.filters() > 0) {
+            double pruned = collector.profiles().stream()
+                    .mapToDouble(AtomStatistics::rows)
+                    .sum();
             notes.add("Pruning by %d key filters, of %,d bytes over all workers, leaves %,.0f of %,.0f rows."
-                    .formatted(survey.filters(), survey.filterBytes(), pruned, surveyed));
+                    .formatted(collector.filters(), collector.filterBytes(), pruned, surveyed));
         }
         return notes;
     }
@@ -105,8 +106,8 @@ public final class EstimateBuilder {
                 Math.round(ShareSearch.best(
                                 sizes, textbook, capacity.workers().orElse(capacity.machines() * capacity.cores()))
                         .rows()),
-                survey.bytes(),
-                survey.passes(),
+                collector.bytes(),
+                collector.passes(),
                 notes);
     }
 
@@ -115,7 +116,7 @@ public final class EstimateBuilder {
         var variables = atom.keys().stream()
                 .map(key -> query.variables().get(key.variable()))
                 .toList();
-        long rows = Math.round(survey.profiles().get(index).rows());
+        long rows = Math.round(collector.profiles().get(index).rows());
         return new JoinEstimate.AtomEstimate(atom.name(), variables, rows, copies);
     }
 }

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  */
 record FoldSymmetry(long core, List<Integer> variables) {
 
-    /** For each source: all its atoms, and its atoms without those that merely hang on. */
+    /** For each source: all its atoms, and its atoms without those that only hang off the symmetric core. */
     static List<FoldSymmetry> of(JoinQuery query) {
         return query.atoms().stream()
                 .mapToLong(atom -> query.readers(atom.source()))

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /** Points of a folded dimension that go to one cell, and the tiles that they need between them. */
 final class FoldedCell {
-    /** A large grid has so few light bundles that packing them would change nothing. */
+    /** A large grid has so few light cells that packing them would change nothing. */
     private static final double WORTH_PACKING = 0.95;
 
     private final List<Integer> points = new ArrayList<>();
@@ -24,39 +24,42 @@ final class FoldedCell {
         return points;
     }
 
-    /** By party. */
-    int[] tileCounts(int parties, IntUnaryOperator partyOf) {
-        int[] counts = new int[parties];
+    /** By group. */
+    int[] tileCounts(int atomGroups, IntUnaryOperator groupOf) {
+        int[] counts = new int[atomGroups];
         for (int tile : tiles.tiles()) {
-            counts[partyOf.applyAsInt(tile)]++;
+            counts[groupOf.applyAsInt(tile)]++;
         }
         return counts;
     }
 
     /**
-     * A point that repeats a bucket needs few tiles, and would leave most of a worker idle. Such bundles are put
-     * together, as long as that gives none more points, or more tiles of any party, than another already has.
+     * A point that repeats a bucket needs few tiles, and would leave most of a worker idle. Such cells are put
+     * together, as long as that gives none more points, or more tiles of any group, than another already has.
      */
-    static List<FoldedCell> pack(Collection<FoldedCell> bundles, int[] mostTiles, IntUnaryOperator partyOf) {
-        int mostPoints = mostPoints(bundles);
+    static List<FoldedCell> pack(Collection<FoldedCell> foldedCells, int[] mostTiles, IntUnaryOperator groupOf) {
+        int mostPoints = mostPoints(foldedCells);
         List<FoldedCell> packed = new ArrayList<>();
-        for (FoldedCell next : bundles.stream()
-                .sorted(Comparator.comparingInt(bundle -> -bundle.points.size()))
+        for (FoldedCell next : foldedCells.stream()
+                .sorted(Comparator.comparingInt(foldedCell -> -foldedCell.points.size()))
                 .toList()) {
             FoldedCell last = packed.isEmpty() ? null : packed.get(packed.size() - 1);
             FoldedCell both =
                     last != null && last.points.size() + next.points.size() <= mostPoints ? last.and(next) : null;
-            if (both != null && both.isWithin(mostTiles, partyOf)) {
+            if (both != null && both.isWithin(mostTiles, groupOf)) {
                 packed.set(packed.size() - 1, both);
             } else {
                 packed.add(next);
             }
         }
-        return packed.size() <= WORTH_PACKING * bundles.size() ? packed : List.copyOf(bundles);
+        return packed.size() <= WORTH_PACKING * foldedCells.size() ? packed : List.copyOf(foldedCells);
     }
 
-    static int mostPoints(Collection<FoldedCell> bundles) {
-        return bundles.stream().mapToInt(bundle -> bundle.points.size()).max().orElseThrow();
+    static int mostPoints(Collection<FoldedCell> foldedCells) {
+        return foldedCells.stream()
+                .mapToInt(foldedCell -> foldedCell.points.size())
+                .max()
+                .orElseThrow();
     }
 
     private FoldedCell and(FoldedCell other) {
@@ -67,8 +70,8 @@ final class FoldedCell {
         return both;
     }
 
-    private boolean isWithin(int[] mostTiles, IntUnaryOperator partyOf) {
-        int[] counts = tileCounts(mostTiles.length, partyOf);
-        return IntStream.range(0, counts.length).allMatch(party -> counts[party] <= mostTiles[party]);
+    private boolean isWithin(int[] mostTiles, IntUnaryOperator groupOf) {
+        int[] counts = tileCounts(mostTiles.length, groupOf);
+        return IntStream.range(0, counts.length).allMatch(atomGroup -> counts[atomGroup] <= mostTiles[atomGroup]);
     }
 }

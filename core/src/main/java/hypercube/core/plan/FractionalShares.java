@@ -11,8 +11,8 @@ record FractionalShares(double[] shares, double load) {
      * The load is convex in the shares' logarithms, and least when all variables with a share above 1 carry equal
      * parts of it. So share is moved from the variable that carries least to the one that carries most, as far as helps.
      */
-    static FractionalShares of(RelationStatistics facts, int workers) {
-        JoinQuery query = facts.query();
+    static FractionalShares of(RelationStatistics statistics, int workers) {
+        JoinQuery query = statistics.query();
         double[] shares = new double[query.variables().size()];
         Arrays.fill(shares, Math.pow(workers, 1.0 / shares.length));
         long[] holders = new long[shares.length];
@@ -23,7 +23,7 @@ record FractionalShares(double[] shares, double load) {
                     loads,
                     atom -> query.atom(atom).keys().stream()
                             .mapToDouble(key -> shares[key.variable()])
-                            .reduce(facts.profile(atom).rows(), (load, share) -> load / share));
+                            .reduce(statistics.profile(atom).rows(), (load, share) -> load / share));
             int most = 0;
             int least = -1;
             for (int variable = 0; variable < shares.length; variable++) {

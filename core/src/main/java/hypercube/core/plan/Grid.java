@@ -15,60 +15,60 @@ import java.util.stream.IntStream;
 
 /** The points of a planned grid, grouped into cells, and the routing that brings them their tiles. */
 public final class Grid {
-    private final GridScheme layout;
+    private final GridScheme scheme;
     private final int[] shares;
     private final int[] refinements;
     /** The coordinates that no fold ties. Points that differ in one of these are never in the same cell. */
     private final int[] untied;
 
-    private final int[] partyOf;
-    /** By atom, the coordinate that each axis of its lane stands for. */
+    private final int[] groupOf;
+    /** By atom, the coordinate that each axis of its routing group stands for. */
     private final int[][] coordinates;
 
-    private final List<RoutingGroup> lanes = new ArrayList<>();
+    private final List<RoutingGroup> groups = new ArrayList<>();
     private final List<Cell> cells;
     private int tiles;
 
     /** @param refinement by dimension */
-    Grid(GridPartitioning cuts, int[] refinement) {
-        JoinQuery query = cuts.shares().facts().query();
-        this.layout = cuts.shares().layout();
+    Grid(GridPartitioning partitioning, int[] refinement) {
+        JoinQuery query = partitioning.shares().statistics().query();
+        this.scheme = partitioning.shares().scheme();
         int[] dimensionOf = IntStream.range(0, refinement.length)
                 .flatMap(
-                        dimension -> IntStream.range(0, layout.width(dimension)).map(i -> dimension))
+                        dimension -> IntStream.range(0, scheme.width(dimension)).map(i -> dimension))
                 .toArray();
-        this.shares = IntStream.of(dimensionOf).map(cuts::share).toArray();
+        this.shares = IntStream.of(dimensionOf).map(partitioning::share).toArray();
         this.refinements = IntStream.of(dimensionOf)
                 .map(dimension -> refinement[dimension])
                 .toArray();
         this.untied = IntStream.range(0, shares.length)
-                .filter(coordinate -> !layout.isFolded(dimensionOf[coordinate]))
+                .filter(coordinate -> !scheme.isFolded(dimensionOf[coordinate]))
                 .toArray();
-        this.partyOf = new int[query.size()];
+        this.groupOf = new int[query.size()];
         this.coordinates = new int[query.size()][];
-        for (GridScheme.AtomGroup party : layout.parties()) {
-            List<GridScheme.DimensionUse> holds = party.holds().stream()
-                    .filter(hold -> cuts.share(hold.dimension()) * refinement[hold.dimension()] > 1)
+        for (GridScheme.AtomGroup atomGroup : scheme.atomGroups()) {
+            List<GridScheme.DimensionUse> uses = atomGroup.uses().stream()
+                    .filter(use -> partitioning.share(use.dimension()) * refinement[use.dimension()] > 1)
                     .toList();
-            for (int atom : JoinQuery.members(party.atoms())) {
-                partyOf[atom] = lanes.size();
-                coordinates[atom] = holds.stream()
-                        .mapToInt(hold -> IntStream.range(0, hold.dimension())
-                                        .map(layout::width)
+            for (int atom : JoinQuery.members(atomGroup.atoms())) {
+                groupOf[atom] = groups.size();
+                coordinates[atom] = uses.stream()
+                        .mapToInt(use -> IntStream.range(0, use.dimension())
+                                        .map(scheme::width)
                                         .sum()
-                                + layout.coordinate(atom, hold))
+                                + scheme.coordinate(atom, use))
                         .toArray();
             }
-            List<RoutingAxis> axes = holds.stream()
-                    .map(hold -> cuts.axis(lanes.size(), hold, refinement[hold.dimension()]))
+            List<RoutingAxis> axes = uses.stream()
+                    .map(use -> partitioning.axis(groups.size(), use, refinement[use.dimension()]))
                     .toList();
-            lanes.add(lane(query, party.atoms(), axes));
+            groups.add(group(query, atomGroup.atoms(), axes));
         }
         this.cells = listCells();
     }
 
     public TileRouting routing() {
-        return new TileRouting(lanes, tiles);
+        return new TileRouting(groups, tiles);
     }
 
     public List<Cell> cells() {
@@ -82,19 +82,19 @@ public final class Grid {
             return List.of(cell);
         }
         Map<List<Object>, List<GridRegion>> parts = new LinkedHashMap<>();
-        int[] single = IntStream.of(partyOf).map(party -> 1).toArray();
+        int[] single = IntStream.of(groupOf).map(atomGroup -> 1).toArray();
         var point = new GridPointIterator(refinements);
         do {
             for (GridRegion whole : cell.regions()) {
-                int[] first = new int[partyOf.length];
+                int[] first = new int[groupOf.length];
                 Arrays.setAll(first, atom -> whole.firstTile()[atom] + point.index(coordinates[atom]));
-                group(parts, point, new GridRegion(first, single));
+                addRegion(parts, point, new GridRegion(first, single));
             }
         } while (point.advance());
         return parts.values().stream().map(Cell::new).toList();
     }
 
-    private static RoutingGroup lane(JoinQuery query, long atoms, List<RoutingAxis> axes) {
+    private static RoutingGroup group(JoinQuery query, long atoms, List<RoutingAxis> axes) {
         int[] columns = IntStream.of(JoinQuery.members(atoms))
                 .flatMap(atom -> query.atom(atom).columns().stream().mapToInt(column -> column))
                 .sorted()
@@ -109,16 +109,16 @@ public final class Grid {
     /** Tiles are numbered as they are first needed, so that a cell's tend to lie together in a mapper's file. */
     private List<Cell> listCells() {
         Map<List<Object>, List<GridRegion>> found = new LinkedHashMap<>();
-        int[] counts = IntStream.of(partyOf)
-                .map(party -> lanes.get(party).refinement())
+        int[] counts = IntStream.of(groupOf)
+                .map(atomGroup -> groups.get(atomGroup).refinement())
                 .toArray();
         int[] tied = IntStream.range(0, shares.length - untied.length).toArray();
-        int[] cellOf = tied.length == 0 ? new int[1] : layout.folding(shares[0]).cellOf();
+        int[] cellOf = tied.length == 0 ? new int[1] : scheme.folding(shares[0]).cellOf();
         var point = new GridPointIterator(shares);
         do {
-            int[] first = new int[partyOf.length];
+            int[] first = new int[groupOf.length];
             for (int atom = 0; atom < first.length; atom++) {
-                int[] numbers = lanes.get(partyOf[atom]).firstTile();
+                int[] numbers = groups.get(groupOf[atom]).firstTile();
                 int index = point.index(coordinates[atom]);
                 if (numbers[index] < 0) {
                     numbers[index] = tiles;
@@ -132,10 +132,12 @@ public final class Grid {
         return found.values().stream().map(Cell::new).toList();
     }
 
-    private void group(Map<List<Object>, List<GridRegion>> groups, GridPointIterator point, GridRegion region) {
-        int[] coreTiles = JoinQuery.members(layout.core());
+    private void addRegion(
+            Map<List<Object>, List<GridRegion>> regionsByTiles, GridPointIterator point, GridRegion region) {
+        int[] coreTiles = JoinQuery.members(scheme.core());
         Arrays.setAll(coreTiles, i -> region.firstTile()[coreTiles[i]]);
-        groups.computeIfAbsent(List.of(point.index(untied), TileSet.of(coreTiles)), key -> new ArrayList<>())
+        regionsByTiles
+                .computeIfAbsent(List.of(point.index(untied), TileSet.of(coreTiles)), key -> new ArrayList<>())
                 .add(region);
     }
 }

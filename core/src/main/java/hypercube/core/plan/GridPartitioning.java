@@ -20,15 +20,15 @@ final class GridPartitioning {
     /** A forecast is good to a percent or two, so a smaller gain is not believed. */
     private static final double GAIN = 0.98;
 
-    /** A party's hold on a dimension of keys, which is one side of the blocks that its heavy slots get. */
-    record Side(int party, GridScheme.DimensionUse hold) {}
+    /** An atom group's use of a dimension of keys, which is one side of the blocks that its heavy slots get. */
+    record Side(int atomGroup, GridScheme.DimensionUse use) {}
 
     private final ShareAssignment shares;
-    private final GridScheme layout;
-    private final RelationStatistics facts;
-    private final OptimizerFeatures means;
+    private final GridScheme scheme;
+    private final RelationStatistics statistics;
+    private final OptimizerFeatures features;
     private final List<HeavyPairDetector.SplitRequirement> demands;
-    /** Heavy slots are dealt as if they had this many times their rows. */
+    /** Heavy slots are assigned as if they had this many times their rows. */
     private final double emphasis;
 
     private final Map<Integer, BucketMap> buckets = new HashMap<>();
@@ -38,16 +38,16 @@ final class GridPartitioning {
 
     private double unsplitPair;
 
-    static GridPartitioning of(ShareAssignment shares, OptimizerFeatures means) {
-        HeavyPairDetector.Found pairs = means.skew() ? HeavyPairDetector.in(shares) : HeavyPairDetector.Found.NONE;
-        var whole = new GridPartitioning(shares, means, List.of(), 1);
+    static GridPartitioning of(ShareAssignment shares, OptimizerFeatures features) {
+        HeavyPairDetector.Found pairs = features.skew() ? HeavyPairDetector.in(shares) : HeavyPairDetector.Found.NONE;
+        var whole = new GridPartitioning(shares, features, List.of(), 1);
         if (pairs.demands().isEmpty()) {
             return whole;
         }
         whole.unsplitPair = pairs.rows();
-        var split = new GridPartitioning(shares, means, pairs.demands(), 1);
+        var split = new GridPartitioning(shares, features, pairs.demands(), 1);
         boolean met =
-                pairs.demands().stream().allMatch(demand -> split.spreads(new Side(demand.party(), demand.hold())));
+                pairs.demands().stream().allMatch(demand -> split.spreads(new Side(demand.atomGroup(), demand.use())));
         return met && split.load() < whole.load() ? split : whole;
     }
 
@@ -57,20 +57,20 @@ final class GridPartitioning {
 
     private GridPartitioning(
             ShareAssignment shares,
-            OptimizerFeatures means,
+            OptimizerFeatures features,
             List<HeavyPairDetector.SplitRequirement> demands,
             double emphasis) {
         this.shares = shares;
-        this.layout = shares.layout();
-        this.facts = shares.facts();
-        this.means = means;
+        this.scheme = shares.scheme();
+        this.statistics = shares.statistics();
+        this.features = features;
         this.demands = demands;
         this.emphasis = emphasis;
-        this.inflation = new double[layout.dimensions().size()];
+        this.inflation = new double[scheme.dimensions().size()];
         for (int index = 0; index < inflation.length; index++) {
-            GridDimension dimension = layout.dimensions().get(index);
+            GridDimension dimension = scheme.dimensions().get(index);
             double excess = dimension instanceof GridDimension.Keys
-                    ? deal(index)
+                    ? balance(index)
                     : dimension instanceof GridDimension.Bands bands ? cut(index, bands) : 0;
             inflation[index] = 1 + excess / shares.load();
         }
@@ -85,11 +85,12 @@ final class GridPartitioning {
     }
 
     /**
-     * These cuts, or ones that give heavy slots' buckets more or fewer light keys, if {@link CorrelatedSkewEstimator} forecasts a
-     * lighter busiest cell for that. Their {@link #load} is of the emphasised rows, so choose among shares first.
+     * This partitioning, or one that gives heavy slots' buckets more or fewer light keys, if
+     * {@link CorrelatedSkewEstimator} forecasts a lighter busiest cell for that. Its {@link #load} is of the emphasised
+     * rows, so choose among shares first.
      */
     GridPartitioning tuned() {
-        if (!means.skew() || !CorrelatedSkewEstimator.existIn(shares)) {
+        if (!features.skew() || !CorrelatedSkewEstimator.existIn(shares)) {
             return this;
         }
         double busiest = CorrelatedSkewEstimator.busiestCell(this);
@@ -100,10 +101,10 @@ final class GridPartitioning {
         double least = busiest;
         for (double step : EMPHASIS_STEPS) {
             for (double nearby : new double[] {best.emphasis - step, best.emphasis + step}) {
-                var cuts = new GridPartitioning(shares, means, demands, nearby);
-                double forecast = CorrelatedSkewEstimator.busiestCell(cuts);
+                var candidate = new GridPartitioning(shares, features, demands, nearby);
+                double forecast = CorrelatedSkewEstimator.busiestCell(candidate);
                 if (forecast < least) {
-                    best = cuts;
+                    best = candidate;
                     least = forecast;
                 }
             }
@@ -124,15 +125,15 @@ final class GridPartitioning {
         return bandCuts.containsKey(dimension) ? bandCuts.get(dimension).length + 1 : shares.shares()[dimension];
     }
 
-    RoutingAxis axis(int party, GridScheme.DimensionUse hold, int refinement) {
-        GridDimension dimension = layout.dimensions().get(hold.dimension());
+    RoutingAxis axis(int atomGroup, GridScheme.DimensionUse use, int refinement) {
+        GridDimension dimension = scheme.dimensions().get(use.dimension());
         if (dimension instanceof GridDimension.Keys) {
-            int side = sides(hold.dimension()).indexOf(new Side(party, hold));
-            return new RoutingAxis.Hashed(hold.column(), buckets.get(hold.dimension()), side, refinement);
+            int side = sides(use.dimension()).indexOf(new Side(atomGroup, use));
+            return new RoutingAxis.Hashed(use.column(), buckets.get(use.dimension()), side, refinement);
         }
         return dimension instanceof GridDimension.Bands bands
-                ? new RoutingAxis.Banded(bands.band(), bandCuts.get(hold.dimension()))
-                : new RoutingAxis.Scattered(share(hold.dimension()));
+                ? new RoutingAxis.Banded(bands.band(), bandCuts.get(use.dimension()))
+                : new RoutingAxis.Scattered(share(use.dimension()));
     }
 
     Optional<BucketMap> buckets(int dimension) {
@@ -141,16 +142,16 @@ final class GridPartitioning {
 
     List<Side> sides(int dimension) {
         List<Side> sides = new ArrayList<>();
-        shares.parties()
-                .forEach(party -> layout.parties().get(party).holds().stream()
-                        .filter(hold -> hold.dimension() == dimension)
-                        .forEach(hold -> sides.add(new Side(party, hold))));
+        shares.atomGroups()
+                .forEach(atomGroup -> scheme.atomGroups().get(atomGroup).uses().stream()
+                        .filter(use -> use.dimension() == dimension)
+                        .forEach(use -> sides.add(new Side(atomGroup, use))));
         return sides;
     }
 
-    private double deal(int dimension) {
+    private double balance(int dimension) {
         int share = shares.shares()[dimension];
-        if (share == 1 || !means.skew()) {
+        if (share == 1 || !features.skew()) {
             buckets.put(dimension, BucketMap.plain(share));
             return 0;
         }
@@ -159,8 +160,8 @@ final class GridPartitioning {
         boolean[] spreads = new boolean[sides.size()];
         for (int index = 0; index < weights.length; index++) {
             Side side = sides.get(index);
-            double scale = shares.load(side.party) * share;
-            double[] fractions = facts.slotFractions(shares.atoms(side.party), side.hold.column());
+            double scale = shares.load(side.atomGroup) * share;
+            double[] fractions = statistics.slotFractions(shares.atoms(side.atomGroup), side.use.column());
             weights[index] = Arrays.stream(fractions)
                     .map(fraction -> fraction * scale * (isHeavy(fraction, share) ? emphasis : 1))
                     .toArray();
@@ -168,7 +169,7 @@ final class GridPartitioning {
         }
         Map<Integer, int[]> leastSides = new HashMap<>();
         for (HeavyPairDetector.SplitRequirement demand : demands) {
-            int side = sides.indexOf(new Side(demand.party(), demand.hold()));
+            int side = sides.indexOf(new Side(demand.atomGroup(), demand.use()));
             if (side >= 0 && spreads[side]) {
                 int[] least = leastSides.computeIfAbsent(
                         demand.slot(), slot -> sides.stream().mapToInt(any -> 1).toArray());
@@ -176,10 +177,10 @@ final class GridPartitioning {
                 least[side] = Math.max(least[side], Math.min(demand.pieces(), share / others));
             }
         }
-        var balance = new BucketBalancer(share, weights, spreads, leastSides);
-        BucketBalancer.Balanced dealt = means.eager() ? balance.eager() : balance.best();
-        buckets.put(dimension, dealt.buckets());
-        return dealt.excess();
+        var balancer = new BucketBalancer(share, weights, spreads, leastSides);
+        BucketBalancer.Balanced balanced = features.eager() ? balancer.eager() : balancer.best();
+        buckets.put(dimension, balanced.buckets());
+        return balanced.excess();
     }
 
     /**
@@ -187,27 +188,27 @@ final class GridPartitioning {
      * side would miss each other, and a side without an atom would find every tuple once for each place along it.
      */
     private boolean spreads(Side side) {
-        long covered = IntStream.of(JoinQuery.members(shares.atoms(side.party)))
-                .map(atom -> layout.coordinate(atom, side.hold))
+        long covered = IntStream.of(JoinQuery.members(shares.atoms(side.atomGroup)))
+                .map(atom -> scheme.coordinate(atom, side.use))
                 .distinct()
                 .count();
-        int width = layout.width(side.hold.dimension());
-        return covered == width && Long.bitCount(shares.atoms(side.party)) == width;
+        int width = scheme.width(side.use.dimension());
+        return covered == width && Long.bitCount(shares.atoms(side.atomGroup)) == width;
     }
 
     private double cut(int dimension, GridDimension.Bands bands) {
-        int[] holders = sides(dimension).stream().mapToInt(Side::party).toArray();
+        int[] holders = sides(dimension).stream().mapToInt(Side::atomGroup).toArray();
         int share = shares.shares()[dimension];
         if (share == 1) {
             bandCuts.put(dimension, new double[0]);
             return 0;
         }
         List<BandIntervalSample> reaches = IntStream.of(holders)
-                .mapToObj(party -> facts.reaches(shares.atoms(party), bands.band()))
+                .mapToObj(atomGroup -> statistics.reaches(shares.atoms(atomGroup), bands.band()))
                 .toList();
         double[] unbanded = IntStream.of(holders)
-                .mapToDouble(
-                        party -> shares.load(party) / ShareAssignment.fraction(facts, layout, party, dimension, share))
+                .mapToDouble(atomGroup -> shares.load(atomGroup)
+                        / ShareAssignment.fraction(statistics, scheme, atomGroup, dimension, share))
                 .toArray();
         BandIntervalSample all = BandIntervalSample.blend(reaches, unbanded);
         bandCuts.put(dimension, all.cuts(share));

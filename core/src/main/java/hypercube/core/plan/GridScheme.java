@@ -19,46 +19,46 @@ final class GridScheme {
     /** A dimension that an atom is routed on, and for keys the column that it is routed by. */
     record DimensionUse(int dimension, int column) {}
 
-    /** The atoms of one lane, and what all of them hold. */
-    record AtomGroup(long atoms, List<DimensionUse> holds) {
-        boolean holds(int dimension) {
-            return holds.stream().anyMatch(hold -> hold.dimension == dimension);
+    /** The atoms that will form one routing group, and the dimensions that all of them use. */
+    record AtomGroup(long atoms, List<DimensionUse> uses) {
+        boolean uses(int dimension) {
+            return uses.stream().anyMatch(use -> use.dimension == dimension);
         }
     }
 
     /**
-     * At one share of the folded dimension: the cells, each point's cell, the most points that one has, and by
-     * party the most and the mean tiles that one reads.
+     * At one share of the folded dimension: the cells, each point's cell, the most points that one has, and by group
+     * the most and the mean tiles that one reads.
      */
     record Folding(int cells, int[] cellOf, int mostPoints, int[] mostTiles, double[] meanTiles) {}
 
     private final JoinQuery query;
     private final List<GridDimension> dimensions;
-    private final List<AtomGroup> parties = new ArrayList<>();
+    private final List<AtomGroup> atomGroups = new ArrayList<>();
     private final long core;
     private final Map<Integer, Folding> foldings = new HashMap<>();
 
-    /** Every atom has a lane of its own, as in the textbook. */
+    /** Every atom has a routing group of its own, as in the textbook. */
     static GridScheme separate(JoinQuery query, List<GridDimension> dimensions) {
-        var layout = new GridScheme(query, dimensions, 0);
+        var scheme = new GridScheme(query, dimensions, 0);
         IntStream.range(0, query.size())
-                .forEach(atom -> layout.parties.add(new AtomGroup(1L << atom, layout.holds(atom))));
-        return layout;
+                .forEach(atom -> scheme.atomGroups.add(new AtomGroup(1L << atom, scheme.uses(atom))));
+        return scheme;
     }
 
-    /** Atoms that are routed alike share a lane. {@code core} is the symmetry's, or 0 if nothing is folded. */
+    /** Atoms that are routed alike share a routing group. {@code core} is the symmetry's, or 0 if nothing is folded. */
     static GridScheme merged(JoinQuery query, List<GridDimension> dimensions, long core) {
-        var layout = new GridScheme(query, dimensions, core);
+        var scheme = new GridScheme(query, dimensions, core);
         Map<List<Object>, AtomGroup> alike = new LinkedHashMap<>();
         for (int atom = 0; atom < query.size(); atom++) {
-            var party = new AtomGroup(1L << atom, layout.holds(atom));
+            var atomGroup = new AtomGroup(1L << atom, scheme.uses(atom));
             alike.merge(
-                    List.of(query.atom(atom).source(), party.holds),
-                    party,
-                    (old, now) -> new AtomGroup(old.atoms | now.atoms, old.holds));
+                    List.of(query.atom(atom).source(), atomGroup.uses),
+                    atomGroup,
+                    (old, now) -> new AtomGroup(old.atoms | now.atoms, old.uses));
         }
-        layout.parties.addAll(alike.values());
-        return layout;
+        scheme.atomGroups.addAll(alike.values());
+        return scheme;
     }
 
     private GridScheme(JoinQuery query, List<GridDimension> dimensions, long core) {
@@ -71,16 +71,16 @@ final class GridScheme {
         return dimensions;
     }
 
-    List<AtomGroup> parties() {
-        return parties;
+    List<AtomGroup> atomGroups() {
+        return atomGroups;
     }
 
-    int partyOf(int atom) {
-        int party = 0;
-        while (!JoinQuery.has(parties.get(party).atoms, atom)) {
-            party++;
+    int groupOf(int atom) {
+        int atomGroup = 0;
+        while (!JoinQuery.has(atomGroups.get(atomGroup).atoms, atom)) {
+            atomGroup++;
         }
-        return party;
+        return atomGroup;
     }
 
     long core() {
@@ -98,11 +98,11 @@ final class GridScheme {
                 : 1;
     }
 
-    /** Which of the dimension's coordinates an atom's hold is on. */
-    int coordinate(int atom, DimensionUse hold) {
-        if (dimensions.get(hold.dimension) instanceof GridDimension.Keys keys) {
+    /** Which of the dimension's coordinates an atom's use is on. */
+    int coordinate(int atom, DimensionUse use) {
+        if (dimensions.get(use.dimension) instanceof GridDimension.Keys keys) {
             for (Atom.Key key : query.atom(atom).keys()) {
-                if (key.column() == hold.column) {
+                if (key.column() == use.column) {
                     return keys.variables().indexOf(key.variable());
                 }
             }
@@ -123,36 +123,36 @@ final class GridScheme {
         return foldings.computeIfAbsent(share, this::fold);
     }
 
-    private List<DimensionUse> holds(int atom) {
-        List<DimensionUse> holds = new ArrayList<>();
+    private List<DimensionUse> uses(int atom) {
+        List<DimensionUse> uses = new ArrayList<>();
         for (int index = 0; index < dimensions.size(); index++) {
             GridDimension dimension = dimensions.get(index);
             if (dimension instanceof GridDimension.Keys keys) {
                 for (Atom.Key key : query.atom(atom).keys()) {
                     if (keys.variables().contains(key.variable())) {
-                        holds.add(new DimensionUse(index, key.column()));
+                        uses.add(new DimensionUse(index, key.column()));
                     }
                 }
             } else if (dimension instanceof GridDimension.Bands bands
                             && JoinQuery.has(bands.band().atoms(), atom)
                     || dimension instanceof GridDimension.Scatter spread && spread.atom() == atom) {
-                holds.add(new DimensionUse(index, -1));
+                uses.add(new DimensionUse(index, -1));
             }
         }
-        holds.sort(Comparator.comparingInt(DimensionUse::dimension).thenComparingInt(DimensionUse::column));
-        return holds;
+        uses.sort(Comparator.comparingInt(DimensionUse::dimension).thenComparingInt(DimensionUse::column));
+        return uses;
     }
 
     /** Lists the points of the folded dimension, and groups those at which the core needs the same tiles. */
     private Folding fold(int share) {
-        int[] partyOf = new int[query.size()];
+        int[] groupOf = new int[query.size()];
         int[][] coordinates = new int[query.size()][];
-        for (int party = 0; party < parties.size(); party++) {
-            for (int atom : JoinQuery.members(parties.get(party).atoms)) {
-                partyOf[atom] = party;
-                coordinates[atom] = parties.get(party).holds.stream()
-                        .filter(hold -> hold.dimension == 0)
-                        .mapToInt(hold -> coordinate(atom, hold))
+        for (int atomGroup = 0; atomGroup < atomGroups.size(); atomGroup++) {
+            for (int atom : JoinQuery.members(atomGroups.get(atomGroup).atoms)) {
+                groupOf[atom] = atomGroup;
+                coordinates[atom] = atomGroups.get(atomGroup).uses.stream()
+                        .filter(use -> use.dimension == 0)
+                        .mapToInt(use -> coordinate(atom, use))
                         .toArray();
             }
         }
@@ -163,7 +163,7 @@ final class GridScheme {
         int[] coreAtoms = JoinQuery.members(core);
         do {
             int[] tiles = new int[query.size()];
-            Arrays.setAll(tiles, atom -> partyOf[atom] * MAX_FOLD_POINTS + points.index(coordinates[atom]));
+            Arrays.setAll(tiles, atom -> groupOf[atom] * MAX_FOLD_POINTS + points.index(coordinates[atom]));
             int[] coreTiles = new int[coreAtoms.length];
             Arrays.setAll(coreTiles, i -> tiles[coreAtoms[i]]);
             alike.computeIfAbsent(TileSet.of(coreTiles), key -> new FoldedCell())
@@ -171,17 +171,19 @@ final class GridScheme {
         } while (points.advance());
 
         IntUnaryOperator owner = tile -> tile / MAX_FOLD_POINTS;
-        int[] mostTiles = new int[parties.size()];
-        for (FoldedCell bundle : alike.values()) {
-            int[] counts = bundle.tileCounts(parties.size(), owner);
-            Arrays.setAll(mostTiles, party -> Math.max(mostTiles[party], counts[party]));
+        int[] mostTiles = new int[atomGroups.size()];
+        for (FoldedCell foldedCell : alike.values()) {
+            int[] counts = foldedCell.tileCounts(atomGroups.size(), owner);
+            Arrays.setAll(mostTiles, atomGroup -> Math.max(mostTiles[atomGroup], counts[atomGroup]));
         }
         List<FoldedCell> cells = FoldedCell.pack(alike.values(), mostTiles, owner);
         var folding = new Folding(
-                cells.size(), new int[count], FoldedCell.mostPoints(cells), mostTiles, new double[parties.size()]);
+                cells.size(), new int[count], FoldedCell.mostPoints(cells), mostTiles, new double[atomGroups.size()]);
         for (int cell = 0; cell < cells.size(); cell++) {
-            int[] counts = cells.get(cell).tileCounts(parties.size(), owner);
-            Arrays.setAll(folding.meanTiles, party -> folding.meanTiles[party] + (double) counts[party] / cells.size());
+            int[] counts = cells.get(cell).tileCounts(atomGroups.size(), owner);
+            Arrays.setAll(
+                    folding.meanTiles,
+                    atomGroup -> folding.meanTiles[atomGroup] + (double) counts[atomGroup] / cells.size());
             for (int point : cells.get(cell).points()) {
                 folding.cellOf[point] = cell;
             }

@@ -8,21 +8,21 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The layouts worth searching for one query. */
+/** Lists the {@link GridScheme}s that are worth searching for one query. */
 final class GridSchemeEnumerator {
     private final JoinQuery query;
     private final List<Band> bands;
     private final GridScheme separate;
     private final List<GridScheme> folded;
 
-    GridSchemeEnumerator(RelationStatistics facts, List<Band> bands) {
-        this.query = facts.query();
+    GridSchemeEnumerator(RelationStatistics statistics, List<Band> bands) {
+        this.query = statistics.query();
         this.bands = bands;
         this.separate = GridScheme.separate(query, dimensions(variable -> true));
         this.folded = FoldSymmetry.of(query).stream().map(this::fold).toList();
     }
 
-    /** The textbook's, with bands. */
+    /** The textbook's scheme, in which each atom is routed separately, with bands added. */
     GridScheme separate() {
         return separate;
     }
@@ -40,7 +40,7 @@ final class GridSchemeEnumerator {
         return Stream.of(dimensions(variable -> false), dimensions(used))
                 .distinct()
                 .map(dimensions -> GridScheme.merged(query, dimensions, 0))
-                .filter(layout -> layout.parties().size() < query.size())
+                .filter(scheme -> scheme.atomGroups().size() < query.size())
                 .toList();
     }
 

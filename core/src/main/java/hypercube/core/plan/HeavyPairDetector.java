@@ -13,8 +13,8 @@ final class HeavyPairDetector {
     private static final double PIECE = 0.03;
     private static final int LEAST_SIGHTINGS = 8;
 
-    /** A party's rows in one slot of one hold must be spread over this many buckets. */
-    record SplitRequirement(int party, GridScheme.DimensionUse hold, int slot, int pieces) {}
+    /** A group's rows in one slot of one dimension must be spread over this many buckets. */
+    record SplitRequirement(int atomGroup, GridScheme.DimensionUse use, int slot, int pieces) {}
 
     /** @param rows those of the heaviest combination */
     record Found(List<SplitRequirement> demands, double rows) {
@@ -26,36 +26,36 @@ final class HeavyPairDetector {
     static Found in(ShareAssignment shares) {
         List<SplitRequirement> demands = new ArrayList<>();
         double heaviest = 0;
-        for (int party : shares.parties().toArray()) {
-            List<GridScheme.DimensionUse> holds = shares.layout().parties().get(party).holds().stream()
-                    .filter(hold -> hold.column() >= 0 && shares.shares()[hold.dimension()] > 1)
-                    .sorted(Comparator.comparingInt(hold -> -shares.shares()[hold.dimension()]))
+        for (int atomGroup : shares.atomGroups().toArray()) {
+            List<GridScheme.DimensionUse> uses = shares.scheme().atomGroups().get(atomGroup).uses().stream()
+                    .filter(use -> use.column() >= 0 && shares.shares()[use.dimension()] > 1)
+                    .sorted(Comparator.comparingInt(use -> -shares.shares()[use.dimension()]))
                     .toList();
-            if (holds.size() > 1) {
-                heaviest = Math.max(heaviest, find(shares, party, holds, demands));
+            if (uses.size() > 1) {
+                heaviest = Math.max(heaviest, find(shares, atomGroup, uses, demands));
             }
         }
         return new Found(demands, heaviest);
     }
 
     private static double find(
-            ShareAssignment shares, int party, List<GridScheme.DimensionUse> holds, List<SplitRequirement> demands) {
-        RelationStatistics facts = shares.facts();
-        int atom = facts.largest(shares.atoms(party));
-        RowSample sample = facts.profile(atom).sample();
-        int slots = facts.profile(atom).tallies().get(0).slots().length;
-        long[] first = sample.column(holds.get(0).column());
-        long[] second = sample.column(holds.get(1).column());
+            ShareAssignment shares, int atomGroup, List<GridScheme.DimensionUse> uses, List<SplitRequirement> demands) {
+        RelationStatistics statistics = shares.statistics();
+        int atom = statistics.largest(shares.atoms(atomGroup));
+        RowSample sample = statistics.profile(atom).sample();
+        int slots = statistics.profile(atom).histograms().get(0).slots().length;
+        long[] first = sample.column(uses.get(0).column());
+        long[] second = sample.column(uses.get(1).column());
         long[] pairs = new long[sample.size()];
         Arrays.setAll(
                 pairs, i -> (long) KeyHistogram.slot(first[i], slots) * slots + KeyHistogram.slot(second[i], slots));
         Arrays.sort(pairs);
 
-        // The party's other dimensions, such as bands, thin a pair out as they do any rows.
-        double thinning = shares.tileRows(party)
-                / facts.rows(shares.atoms(party))
-                * shares.shares()[holds.get(0).dimension()]
-                * shares.shares()[holds.get(1).dimension()];
+        // The group's other dimensions, such as bands, thin a pair out as they do any rows.
+        double thinning = shares.tileRows(atomGroup)
+                / statistics.rows(shares.atoms(atomGroup))
+                * shares.shares()[uses.get(0).dimension()]
+                * shares.shares()[uses.get(1).dimension()];
         double load = shares.load();
         double heaviest = 0;
         for (int from = 0, to = 0; from < pairs.length; from = to) {
@@ -66,11 +66,11 @@ final class HeavyPairDetector {
             if (to - from >= LEAST_SIGHTINGS && rows > HEAVY * load) {
                 heaviest = Math.max(heaviest, rows);
                 int wanted = (int) Math.ceil(rows / (PIECE * load));
-                int along = Math.min(wanted, shares.shares()[holds.get(0).dimension()]);
+                int along = Math.min(wanted, shares.shares()[uses.get(0).dimension()]);
                 int across = Math.min(
-                        (wanted - 1) / along + 1, shares.shares()[holds.get(1).dimension()]);
-                demands.add(new SplitRequirement(party, holds.get(0), (int) (pairs[from] / slots), along));
-                demands.add(new SplitRequirement(party, holds.get(1), (int) (pairs[from] % slots), across));
+                        (wanted - 1) / along + 1, shares.shares()[uses.get(1).dimension()]);
+                demands.add(new SplitRequirement(atomGroup, uses.get(0), (int) (pairs[from] / slots), along));
+                demands.add(new SplitRequirement(atomGroup, uses.get(1), (int) (pairs[from] % slots), across));
             }
         }
         return heaviest;

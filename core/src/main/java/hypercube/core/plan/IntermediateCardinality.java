@@ -4,13 +4,13 @@ import hypercube.core.query.JoinQuery;
 import java.util.Arrays;
 
 /**
- * The partial tuples that a {@link PartialJoinOrder} has come to in one region: how many there are, and how many rows of each atom
- * agree with one. Columns are taken to be independent of each other.
+ * Estimates the partial tuples that a {@link PartialJoinOrder} has produced in one region: how many there are, and how
+ * many rows of each atom agree with one. Columns are taken to be independent of each other.
  */
 final class IntermediateCardinality {
     private static final double MOST_TUPLES = 1e100;
 
-    private final SelectivityEstimator odds;
+    private final SelectivityEstimator selectivity;
     /** By variable. */
     private final double[] shares;
     /** By atom. */
@@ -21,17 +21,17 @@ final class IntermediateCardinality {
     private final int[] binders;
     private double tuples = 1;
 
-    IntermediateCardinality(SelectivityEstimator odds, double[] shares) {
-        this.odds = odds;
+    IntermediateCardinality(SelectivityEstimator selectivity, double[] shares) {
+        this.selectivity = selectivity;
         this.shares = shares;
         this.values = new double[shares.length];
         this.binders = new int[shares.length];
-        this.matches = new double[odds.query.size()];
+        this.matches = new double[selectivity.query.size()];
         Arrays.setAll(matches, this::rows);
     }
 
     IntermediateCardinality(IntermediateCardinality before) {
-        odds = before.odds;
+        selectivity = before.selectivity;
         shares = before.shares;
         matches = before.matches.clone();
         values = before.values.clone();
@@ -56,10 +56,10 @@ final class IntermediateCardinality {
         return matches[atom];
     }
 
-    /** All that the region has. */
+    /** All the rows that the region has of an atom. */
     double rows(int atom) {
-        double rows = Math.max(1, odds.rows(atom));
-        for (int variable : odds.variables[atom]) {
+        double rows = Math.max(1, selectivity.rows(atom));
+        for (int variable : selectivity.variables[atom]) {
             rows /= shares[variable];
         }
         return rows;
@@ -100,11 +100,11 @@ final class IntermediateCardinality {
 
     /** The rows that a lookup finds, on average. */
     private double expected(int atom, int variable) {
-        double skew = odds.skew(atom, binders[variable], variable);
+        double skew = selectivity.skew(atom, binders[variable], variable);
         return matches[atom] * Math.min(1, skew / Math.max(values[variable], distinct(atom, variable)));
     }
 
     private double distinct(int atom, int variable) {
-        return Math.max(1, odds.distinct(atom, variable) / shares[variable]);
+        return Math.max(1, selectivity.distinct(atom, variable) / shares[variable]);
     }
 }

@@ -29,23 +29,23 @@ final class JoinOrderOptimizer {
     private static final double HEAVY_FRACTION = 1.0 / PartRange.COUNT;
     private static final double WORTH_GROUPING_ROWS = 8;
 
-    private final SelectivityEstimator odds;
+    private final SelectivityEstimator selectivity;
     private final PartialJoinOrder unshared;
     private final Map<List<Double>, Double> loopNanos = new HashMap<>();
 
-    JoinOrderOptimizer(SelectivityEstimator odds) {
-        this.odds = odds;
-        this.unshared =
-                cheapest(Arrays.stream(odds.holders).mapToDouble(any -> 1).toArray(), EFFORT);
+    JoinOrderOptimizer(SelectivityEstimator selectivity) {
+        this.selectivity = selectivity;
+        this.unshared = cheapest(
+                Arrays.stream(selectivity.holders).mapToDouble(any -> 1).toArray(), EFFORT);
     }
 
     JoinOrder best(ShareAssignment shares) {
         double[] byVariable = shares.byVariable();
-        PartialJoinOrder walk = cheapest(byVariable, EFFORT);
-        List<JoinOrder.Step> steps = new ArrayList<>(walk.steps());
+        PartialJoinOrder partial = cheapest(byVariable, EFFORT);
+        List<JoinOrder.Step> steps = new ArrayList<>(partial.steps());
         var first = (JoinOrder.Scan) steps.get(0);
         if (first.binds().isEmpty()) {
-            return new JoinOrder(steps, SlicePartitioner.WITHOUT_KEY, walk.seldomRead());
+            return new JoinOrder(steps, SlicePartitioner.WITHOUT_KEY, partial.seldomRead());
         }
         List<Integer> binds = first.binds().stream()
                 .sorted(Comparator.comparingInt((Integer variable) -> distance(steps, variable))
@@ -55,10 +55,10 @@ final class JoinOrderOptimizer {
         steps.set(0, new JoinOrder.Scan(first.atom(), binds, null));
         int key = binds.get(0);
         boolean grouped = distance(steps, key) == 0
-                || odds.rows(first.atom()) >= WORTH_GROUPING_ROWS * odds.distinct(first.atom(), key);
-        var division =
-                new SlicePartitioner(grouped, heavy(steps, key, byVariable), odds.slots(first.atom(), key), false);
-        return new JoinOrder(steps, division, walk.seldomRead());
+                || selectivity.rows(first.atom()) >= WORTH_GROUPING_ROWS * selectivity.distinct(first.atom(), key);
+        var partitioner = new SlicePartitioner(
+                grouped, heavy(steps, key, byVariable), selectivity.slots(first.atom(), key), false);
+        return new JoinOrder(steps, partitioner, partial.seldomRead());
     }
 
     /** What the loops of all regions take together, if no band repeats a row. */
@@ -70,9 +70,9 @@ final class JoinOrderOptimizer {
                         * Arrays.stream(byVariable).reduce(1, (left, right) -> left * right));
     }
 
-    /** As a join without a grid would come to them. */
+    /** The atoms in the order in which a join without a grid would take them. */
     int[] atoms() {
-        return new JoinOrder(unshared.steps(), SlicePartitioner.WITHOUT_KEY, 0).atoms(odds.query);
+        return new JoinOrder(unshared.steps(), SlicePartitioner.WITHOUT_KEY, 0).atoms(selectivity.query);
     }
 
     double tuples() {
@@ -81,15 +81,19 @@ final class JoinOrderOptimizer {
 
     /** The rows that joining pair by pair would shuffle: the inputs and the intermediates. */
     double pairwiseRows() {
-        return IntStream.range(0, odds.query.size()).mapToDouble(odds::rows).sum() + unshared.intermediates();
+        return IntStream.range(0, selectivity.query.size())
+                        .mapToDouble(selectivity::rows)
+                        .sum()
+                + unshared.intermediates();
     }
 
     /** A key brings much work if an atom whose rows are all taken has many rows of it. */
     private BitSet heavy(List<JoinOrder.Step> steps, int variable, double[] shares) {
         var heavy = new BitSet();
         for (JoinOrder.Step step : steps) {
-            if (step instanceof JoinOrder.Scan scan && JoinQuery.has(odds.holders[variable], scan.atom())) {
-                odds.slotsAbove(scan.atom(), variable, HEAVY_FRACTION / shares[variable])
+            if (step instanceof JoinOrder.Scan scan && JoinQuery.has(selectivity.holders[variable], scan.atom())) {
+                selectivity
+                        .slotsAbove(scan.atom(), variable, HEAVY_FRACTION / shares[variable])
                         .forEach(heavy::set);
             }
         }
@@ -111,20 +115,20 @@ final class JoinOrderOptimizer {
     }
 
     private PartialJoinOrder cheapest(double[] shares, int effort) {
-        int width = Math.max(1, effort / odds.query.size() / odds.query.size());
+        int width = Math.max(1, effort / selectivity.query.size() / selectivity.query.size());
         PartialJoinOrder best = null;
-        for (List<PartialJoinOrder> beam = List.of(new PartialJoinOrder(odds, shares)); !beam.isEmpty(); ) {
+        for (List<PartialJoinOrder> beam = List.of(new PartialJoinOrder(selectivity, shares)); !beam.isEmpty(); ) {
             List<PartialJoinOrder> longer = new ArrayList<>();
-            for (PartialJoinOrder walk : beam) {
-                List<PartialJoinOrder> ways = walk.extensions();
-                longer.addAll(ways);
-                PartialJoinOrder whole = ways.isEmpty() ? walk.finished() : null;
+            for (PartialJoinOrder partial : beam) {
+                List<PartialJoinOrder> candidates = partial.extensions();
+                longer.addAll(candidates);
+                PartialJoinOrder whole = candidates.isEmpty() ? partial.finished() : null;
                 best = whole != null && (best == null || whole.price() < best.price()) ? whole : best;
             }
             Set<Object> places = new HashSet<>();
             beam = longer.stream()
                     .sorted(Comparator.comparingDouble(PartialJoinOrder::price))
-                    .filter(walk -> places.add(walk.place()))
+                    .filter(partial -> places.add(partial.place()))
                     .limit(width)
                     .toList();
         }

@@ -1,7 +1,7 @@
 package hypercube.core.plan;
 
 /**
- * What the planner may use beyond the textbook.
+ * The optimisations that the planner may use beyond the textbook hypercube.
  *
  * @param eager use them wherever they apply, whatever they cost, so that tests on small data reach them
  */

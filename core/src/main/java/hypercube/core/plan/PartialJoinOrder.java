@@ -18,7 +18,7 @@ final class PartialJoinOrder {
     private static final double SEARCH_STEP_NANOS = 3;
     private static final double ROW_NANOS = 6;
     private static final double INTERSECTION_NANOS = 35;
-    private static final double SIFT_NANOS = 1.5;
+    private static final double FILTER_NANOS = 1.5;
     private static final double CONDITION_NANOS = 30;
     private static final double OUTPUT_NANOS = 30;
     /** Nothing is known of a condition that implies no bound. */
@@ -29,8 +29,8 @@ final class PartialJoinOrder {
     private static final double WAITING_CORES = 32;
     private static final double SELDOM = 0.25;
 
-    private final SelectivityEstimator odds;
-    private final IntermediateCardinality frontier;
+    private final SelectivityEstimator selectivity;
+    private final IntermediateCardinality cardinality;
     private final List<JoinOrder.Step> steps = new ArrayList<>();
     /** Lookups that can be made and have not been. */
     private final List<JoinOrder.Narrow> owed = new ArrayList<>();
@@ -42,17 +42,17 @@ final class PartialJoinOrder {
     private double nanos;
     private double intermediates;
     /** The fraction of the work that may hang on a few rows of the first atom, which slices cannot divide. */
-    private double lump;
+    private double stragglerShare;
 
-    PartialJoinOrder(SelectivityEstimator odds, double[] shares) {
-        this.odds = odds;
-        this.frontier = new IntermediateCardinality(odds, shares);
+    PartialJoinOrder(SelectivityEstimator selectivity, double[] shares) {
+        this.selectivity = selectivity;
+        this.cardinality = new IntermediateCardinality(selectivity, shares);
         this.nanos = indexNanos();
     }
 
     private PartialJoinOrder(PartialJoinOrder before) {
-        odds = before.odds;
-        frontier = new IntermediateCardinality(before.frontier);
+        selectivity = before.selectivity;
+        cardinality = new IntermediateCardinality(before.cardinality);
         steps.addAll(before.steps);
         owed.addAll(before.owed);
         bound.or(before.bound);
@@ -61,7 +61,7 @@ final class PartialJoinOrder {
         seldomRead = before.seldomRead;
         nanos = before.nanos;
         intermediates = before.intermediates;
-        lump = before.lump;
+        stragglerShare = before.stragglerShare;
     }
 
     List<JoinOrder.Step> steps() {
@@ -72,24 +72,24 @@ final class PartialJoinOrder {
         return seldomRead;
     }
 
-    /** With the least that its tuples will yet cost. */
+    /** The cost so far, plus the least that its tuples will still cost. */
     double nanos() {
-        return nanos + OUTPUT_NANOS * frontier.tuples();
+        return nanos + OUTPUT_NANOS * cardinality.tuples();
     }
 
-    /** Without the indexes, which regions may share. */
+    /** The cost without that of the indexes, which regions may share. */
     double loopNanos() {
         return Math.max(0, nanos() - indexNanos());
     }
 
-    /** What walks are compared by: cores that wait for a straggler are as good as spent. */
+    /** The cost by which partial orders are compared. It includes the time that cores spend waiting for a straggler. */
     double price() {
-        return nanos() * (1 + WAITING_CORES * lump);
+        return nanos() * (1 + WAITING_CORES * stragglerShare);
     }
 
     /** The tuples, with the rows of atoms that are only counted multiplied out. */
     double combinations() {
-        return frontier.combinations(odds.query.allAtoms() & ~scanned);
+        return cardinality.combinations(selectivity.query.allAtoms() & ~scanned);
     }
 
     /** The partial tuples that there were before each variable was bound. */
@@ -97,14 +97,14 @@ final class PartialJoinOrder {
         return intermediates;
     }
 
-    /** Walks that have come to the same place have the same ways on. */
+    /** Identifies the state reached. Partial orders in the same state have the same extensions. */
     Object place() {
         return List.of(bound, scanned);
     }
 
     /** Each way to add one loop; none if all variables are bound and all tests made. */
     List<PartialJoinOrder> extensions() {
-        List<PartialJoinOrder> ways = new ArrayList<>();
+        List<PartialJoinOrder> candidates = new ArrayList<>();
         long reached = narrowed;
         for (JoinOrder.Narrow narrow : owed) {
             reached |= 1L << narrow.atom();
@@ -113,58 +113,59 @@ final class PartialJoinOrder {
         long contested = 0;
         boolean isConnected = false;
         for (int variable = bound.nextClearBit(0);
-                variable < odds.holders.length;
+                variable < selectivity.holders.length;
                 variable = bound.nextClearBit(variable + 1)) {
-            long sides = odds.holders[variable] & reached;
+            long sides = selectivity.holders[variable] & reached;
             int chosen = variable;
             if (sides != 0) {
-                ways.add(extended(sides, walk -> walk.intersect(chosen, sides)));
+                candidates.add(extended(sides, partial -> partial.intersect(chosen, sides)));
                 contested |= Long.bitCount(sides) > 1 ? sides : 0;
                 isConnected = true;
             }
         }
-        for (int atom : JoinQuery.members(odds.tested & reached)) {
+        for (int atom : JoinQuery.members(selectivity.tested & reached)) {
             int unbound = unbound(atom).size();
-            if (unbound == 0 || unbound == 1 && odds.confinement(atom, scanned).seek() != null) {
+            if (unbound == 0
+                    || unbound == 1 && selectivity.confinement(atom, scanned).seek() != null) {
                 double doubt = JoinQuery.has(contested, atom) ? DOUBT : 1;
-                ways.add(extended(1L << atom, walk -> walk.scan(atom, doubt)));
+                candidates.add(extended(1L << atom, partial -> partial.scan(atom, doubt)));
             }
         }
-        for (int atom : JoinQuery.members(isConnected ? 0 : odds.query.allAtoms() & ~reached & ~scanned)) {
+        for (int atom : JoinQuery.members(isConnected ? 0 : selectivity.query.allAtoms() & ~reached & ~scanned)) {
             if (steps.isEmpty()
-                    || JoinQuery.has(odds.tested, atom)
+                    || JoinQuery.has(selectivity.tested, atom)
                     || !unbound(atom).isEmpty()) {
-                ways.add(extended(0, walk -> walk.scan(atom, 1)));
+                candidates.add(extended(0, partial -> partial.scan(atom, 1)));
             }
         }
-        return ways;
+        return candidates;
     }
 
     /** Makes the last lookups, and takes the rows that only the output needs. */
     PartialJoinOrder finished() {
-        var walk = new PartialJoinOrder(this);
-        walk.settle(-1L, 0);
-        for (int atom : JoinQuery.members(odds.query.allAtoms() & ~scanned)) {
-            if (odds.query.atom(atom).listed()) {
-                walk.scan(atom, 1);
+        var partial = new PartialJoinOrder(this);
+        partial.settle(-1L, 0);
+        for (int atom : JoinQuery.members(selectivity.query.allAtoms() & ~scanned)) {
+            if (selectivity.query.atom(atom).listed()) {
+                partial.scan(atom, 1);
             }
         }
-        return walk;
+        return partial;
     }
 
     /** A lookup waits while the loops that do not need it leave fewer tuples than it would. */
     private PartialJoinOrder extended(long needed, Consumer<PartialJoinOrder> loop) {
-        var walk = new PartialJoinOrder(this);
-        walk.settle(needed, 0);
-        if (!walk.owed.isEmpty()) {
-            var trial = new PartialJoinOrder(walk);
+        var partial = new PartialJoinOrder(this);
+        partial.settle(needed, 0);
+        if (!partial.owed.isEmpty()) {
+            var trial = new PartialJoinOrder(partial);
             loop.accept(trial);
-            if (!walk.settle(0, trial.frontier.tuples() / walk.frontier.tuples())) {
+            if (!partial.settle(0, trial.cardinality.tuples() / partial.cardinality.tuples())) {
                 return trial;
             }
         }
-        loop.accept(walk);
-        return walk;
+        loop.accept(partial);
+        return partial;
     }
 
     /** Makes the lookups in the needed atoms and those that pass less than the fraction. Returns whether there were any. */
@@ -172,10 +173,10 @@ final class PartialJoinOrder {
         int before = owed.size();
         for (JoinOrder.Narrow narrow : List.copyOf(owed)) {
             if (JoinQuery.has(needed, narrow.atom())
-                    || frontier.passing(narrow.atom(), narrow.variable()) <= fraction) {
+                    || cardinality.passing(narrow.atom(), narrow.variable()) <= fraction) {
                 owed.remove(narrow);
                 steps.add(narrow);
-                nanos += frontier.tuples()
+                nanos += cardinality.tuples()
                         * (JoinQuery.has(narrowed, narrow.atom()) ? searchNanos(narrow.atom()) : LOOKUP_NANOS);
                 narrow(narrow.atom(), narrow.variable());
             }
@@ -184,23 +185,24 @@ final class PartialJoinOrder {
     }
 
     private void scan(int atom, double doubt) {
-        SelectivityEstimator.Confinement confinement = odds.confinement(atom, scanned);
+        SelectivityEstimator.Confinement confinement = selectivity.confinement(atom, scanned);
         List<Integer> binds = unbound(atom);
-        double taken = frontier.tuples() * frontier.matches(atom) * confinement.sought();
-        nanos += doubt * (frontier.tuples() * (confinement.seek() == null ? 0 : searchNanos(atom)) + ROW_NANOS * taken);
+        double taken = cardinality.tuples() * cardinality.matches(atom) * confinement.sought();
+        nanos += doubt
+                * (cardinality.tuples() * (confinement.seek() == null ? 0 : searchNanos(atom)) + ROW_NANOS * taken);
         if (steps.isEmpty()) {
-            nanos -= SPARED_INDEX_NANOS * frontier.rows(atom);
-            lump = odds.lump(atom);
+            nanos -= SPARED_INDEX_NANOS * cardinality.rows(atom);
+            stragglerShare = selectivity.stragglerShare(atom);
         }
-        seldomRead |= Math.max(taken, frontier.tuples()) < SELDOM * frontier.rows(atom) ? 1L << atom : 0;
-        intermediates += binds.isEmpty() || steps.isEmpty() ? 0 : frontier.tuples();
+        seldomRead |= Math.max(taken, cardinality.tuples()) < SELDOM * cardinality.rows(atom) ? 1L << atom : 0;
+        intermediates += binds.isEmpty() || steps.isEmpty() ? 0 : cardinality.tuples();
         steps.add(new JoinOrder.Scan(atom, binds, confinement.seek()));
-        frontier.grow(frontier.matches(atom) * confinement.passing());
+        cardinality.grow(cardinality.matches(atom) * confinement.passing());
         scanned |= 1L << atom;
-        for (JoinQuery.Condition condition : odds.query.conditions()) {
+        for (JoinQuery.Condition condition : selectivity.query.conditions()) {
             if (!condition.late() && JoinQuery.has(condition.atoms(), atom) && (condition.atoms() & ~scanned) == 0) {
-                nanos += CONDITION_NANOS * frontier.tuples();
-                frontier.grow(CONDITION_PASSES);
+                nanos += CONDITION_NANOS * cardinality.tuples();
+                cardinality.grow(CONDITION_PASSES);
             }
         }
         binds.forEach(variable -> bind(variable, atom, 1L << atom));
@@ -210,49 +212,49 @@ final class PartialJoinOrder {
         int proposer = Long.numberOfTrailingZeros(sides);
         double all = 0;
         for (int atom : JoinQuery.members(sides)) {
-            proposer = frontier.matches(atom) < frontier.matches(proposer) ? atom : proposer;
-            all += frontier.matches(atom);
+            proposer = cardinality.matches(atom) < cardinality.matches(proposer) ? atom : proposer;
+            all += cardinality.matches(atom);
         }
-        double proposals = frontier.proposals(proposer, variable);
-        double sifting = Math.min(SIFT_NANOS * all, proposals * (ROW_NANOS + SEARCH_STEP_NANOS * Math.log(all)));
-        nanos += frontier.tuples() * (INTERSECTION_NANOS + sifting);
-        intermediates += frontier.tuples();
+        double proposals = cardinality.proposals(proposer, variable);
+        double sifting = Math.min(FILTER_NANOS * all, proposals * (ROW_NANOS + SEARCH_STEP_NANOS * Math.log(all)));
+        nanos += cardinality.tuples() * (INTERSECTION_NANOS + sifting);
+        intermediates += cardinality.tuples();
         steps.add(new JoinOrder.Intersect(variable, sides));
-        frontier.propose(proposer, variable);
+        cardinality.propose(proposer, variable);
         bind(variable, proposer, sides);
         for (int atom : JoinQuery.members(sides & ~(1L << proposer))) {
             narrow(atom, variable);
         }
-        nanos += frontier.tuples() * ROW_NANOS;
+        nanos += cardinality.tuples() * ROW_NANOS;
     }
 
     private void bind(int variable, int binder, long done) {
         bound.set(variable);
-        frontier.bind(variable, binder);
-        for (int atom : JoinQuery.members(odds.holders[variable] & ~done)) {
+        cardinality.bind(variable, binder);
+        for (int atom : JoinQuery.members(selectivity.holders[variable] & ~done)) {
             owed.add(new JoinOrder.Narrow(atom, variable));
         }
     }
 
     private void narrow(int atom, int variable) {
-        frontier.narrow(atom, variable);
+        cardinality.narrow(atom, variable);
         narrowed |= 1L << atom;
     }
 
     private double searchNanos(int atom) {
-        return ROW_NANOS + SEARCH_STEP_NANOS * Math.log(1 + frontier.matches(atom)) / Math.log(2);
+        return ROW_NANOS + SEARCH_STEP_NANOS * Math.log(1 + cardinality.matches(atom)) / Math.log(2);
     }
 
     private double indexNanos() {
         return INDEX_NANOS
-                * IntStream.range(0, odds.query.size())
-                        .mapToDouble(frontier::rows)
+                * IntStream.range(0, selectivity.query.size())
+                        .mapToDouble(cardinality::rows)
                         .sum();
     }
 
     private List<Integer> unbound(int atom) {
         List<Integer> variables = new ArrayList<>();
-        for (int variable : odds.variables[atom]) {
+        for (int variable : selectivity.variables[atom]) {
             if (!bound.get(variable)) {
                 variables.add(variable);
             }

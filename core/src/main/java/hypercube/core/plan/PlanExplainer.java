@@ -10,24 +10,24 @@ import java.util.OptionalInt;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Says in plain words what a plan does beyond the textbook, what each means saves, and what would save more. */
+/** Says in plain words what a plan does beyond the textbook, what each optimisation saves, and what would save more. */
 final class PlanExplainer {
     private static final int MAX_NAMED = 8;
     private static final double COSTLY_ROWS = 1e6;
 
-    private final GridPartitioning cuts;
+    private final GridPartitioning partitioning;
     private final ShareAssignment shares;
-    private final RelationStatistics facts;
+    private final RelationStatistics statistics;
     private final JoinQuery query;
-    private final JoinOrderOptimizer ordering;
+    private final JoinOrderOptimizer orderOptimizer;
     private final List<String> notes = new ArrayList<>();
 
-    PlanExplainer(GridPartitioning cuts, JoinOrderOptimizer ordering) {
-        this.cuts = cuts;
-        this.shares = cuts.shares();
-        this.facts = shares.facts();
-        this.query = facts.query();
-        this.ordering = ordering;
+    PlanExplainer(GridPartitioning partitioning, JoinOrderOptimizer orderOptimizer) {
+        this.partitioning = partitioning;
+        this.shares = partitioning.shares();
+        this.statistics = shares.statistics();
+        this.query = statistics.query();
+        this.orderOptimizer = orderOptimizer;
     }
 
     List<String> all(JoinOrder order, OptionalInt workers) {
@@ -42,10 +42,10 @@ final class PlanExplainer {
         }
         // A grid that leaves workers idle ships few rows, and is no faster for it.
         double charged = workers.isPresent() ? shares.load() * workers.getAsInt() : shares.rows();
-        if (charged >= COSTLY_ROWS && charged > 10 * ordering.pairwiseRows()) {
+        if (charged >= COSTLY_ROWS && charged > 10 * orderOptimizer.pairwiseRows()) {
             notes.add(
                     "Advice: one round suits this join badly. Pair by pair it may ship only %,.0f rows, over all workers; try --pairwise."
-                            .formatted(ordering.pairwiseRows()));
+                            .formatted(orderOptimizer.pairwiseRows()));
         }
         return notes;
     }
@@ -59,25 +59,26 @@ final class PlanExplainer {
     }
 
     private void savings() {
-        GridScheme layout = shares.layout();
+        GridScheme scheme = shares.scheme();
         List<String> bands = IntStream.range(0, shares.shares().length)
-                .filter(index -> layout.dimensions().get(index) instanceof GridDimension.Bands && cuts.share(index) > 1)
-                .mapToObj(index -> ((GridDimension.Bands) layout.dimensions().get(index))
+                .filter(index ->
+                        scheme.dimensions().get(index) instanceof GridDimension.Bands && partitioning.share(index) > 1)
+                .mapToObj(index -> ((GridDimension.Bands) scheme.dimensions().get(index))
                         .band()
                         .anchor()
                         .name())
                 .toList();
-        boolean shared = layout.parties().size() < query.size();
+        boolean shared = scheme.atomGroups().size() < query.size();
         if (bands.isEmpty() && !shared) {
             return;
         }
         int cells = (int) shares.cells();
-        double rows = ShareSearch.best(facts, new GridSchemeEnumerator(facts, List.of()).separate(), cells)
+        double rows = ShareSearch.best(statistics, new GridSchemeEnumerator(statistics, List.of()).separate(), cells)
                         .load()
                 * cells;
         if (!bands.isEmpty()) {
             double banded = shared
-                    ? ShareSearch.best(facts, GridScheme.separate(query, unfolded(layout)), cells)
+                    ? ShareSearch.best(statistics, GridScheme.separate(query, unfolded(scheme)), cells)
                                     .load()
                             * cells
                     : shares.rows();
@@ -91,9 +92,9 @@ final class PlanExplainer {
         }
     }
 
-    private static List<GridDimension> unfolded(GridScheme layout) {
+    private static List<GridDimension> unfolded(GridScheme scheme) {
         List<GridDimension> dimensions = new ArrayList<>();
-        for (GridDimension dimension : layout.dimensions()) {
+        for (GridDimension dimension : scheme.dimensions()) {
             if (dimension instanceof GridDimension.Keys keys) {
                 keys.variables().forEach(variable -> dimensions.add(new GridDimension.Keys(List.of(variable))));
             } else {
@@ -108,11 +109,12 @@ final class PlanExplainer {
     }
 
     private void heavyValues(int dimension) {
-        if (cuts.share(dimension) == 1 || cuts.buckets(dimension).isEmpty()) {
+        if (partitioning.share(dimension) == 1
+                || partitioning.buckets(dimension).isEmpty()) {
             return;
         }
-        BucketMap buckets = cuts.buckets(dimension).get();
-        List<GridPartitioning.Side> sides = cuts.sides(dimension);
+        BucketMap buckets = partitioning.buckets(dimension).get();
+        List<GridPartitioning.Side> sides = partitioning.sides(dimension);
         int named = 0;
         for (BucketMap.HeavySlot split :
                 buckets.splits().subList(0, Math.min(MAX_NAMED, buckets.splits().size()))) {
@@ -128,7 +130,7 @@ final class PlanExplainer {
             notes.add("%,d more heavy values are split likewise."
                     .formatted(buckets.splits().size() - named));
         }
-        boolean weighed = buckets.bySlot().length == tally(sides.get(0)).slots().length;
+        boolean weighed = buckets.bySlot().length == histogram(sides.get(0)).slots().length;
         if (weighed && shares.rows() > COSTLY_ROWS / 10) {
             sides.stream()
                     .flatMapToInt(this::heavySlots)
@@ -142,17 +144,18 @@ final class PlanExplainer {
     }
 
     private IntStream heavySlots(GridPartitioning.Side side) {
-        long[] slots = tally(side).slots();
-        double least =
-                Math.max(0.05 * shares.load(), 0.01 * facts.profile(atom(side)).rows());
+        long[] slots = histogram(side).slots();
+        double least = Math.max(
+                0.05 * shares.load(), 0.01 * statistics.profile(atom(side)).rows());
         return IntStream.range(0, slots.length).filter(slot -> slots[slot] > least);
     }
 
     private String describe(List<GridPartitioning.Side> sides, int slot) {
         GridPartitioning.Side side = heaviest(sides, slot);
         int atom = atom(side);
-        int position = facts.position(atom, side.hold().column());
-        String value = tally(side).name(slot).map(name -> "Heavy value " + name).orElse("A heavy value");
+        int position = statistics.position(atom, side.use().column());
+        String value =
+                histogram(side).name(slot).map(name -> "Heavy value " + name).orElse("A heavy value");
         String variable =
                 query.variables().get(query.atom(atom).keys().get(position).variable());
         return "%s of %s is in %.2f%% of %s".formatted(value, variable, 100 * fraction(side, slot), atomName(side));
@@ -161,23 +164,24 @@ final class PlanExplainer {
     private GridPartitioning.Side heaviest(List<GridPartitioning.Side> sides, int slot) {
         GridPartitioning.Side heaviest = sides.get(0);
         for (GridPartitioning.Side side : sides) {
-            heaviest = tally(side).slots()[slot] > tally(heaviest).slots()[slot] ? side : heaviest;
+            heaviest = histogram(side).slots()[slot] > histogram(heaviest).slots()[slot] ? side : heaviest;
         }
         return heaviest;
     }
 
     private double fraction(GridPartitioning.Side side, int slot) {
-        return tally(side).slots()[slot] / facts.profile(atom(side)).rows();
+        return histogram(side).slots()[slot] / statistics.profile(atom(side)).rows();
     }
 
-    private KeyHistogram tally(GridPartitioning.Side side) {
-        return facts.profile(atom(side))
-                .tallies()
-                .get(facts.position(atom(side), side.hold().column()));
+    private KeyHistogram histogram(GridPartitioning.Side side) {
+        return statistics
+                .profile(atom(side))
+                .histograms()
+                .get(statistics.position(atom(side), side.use().column()));
     }
 
     private int atom(GridPartitioning.Side side) {
-        return Long.numberOfTrailingZeros(shares.atoms(side.party()));
+        return Long.numberOfTrailingZeros(shares.atoms(side.atomGroup()));
     }
 
     private String atomName(GridPartitioning.Side side) {
@@ -185,10 +189,10 @@ final class PlanExplainer {
     }
 
     private void adviseBands() {
-        double once = shares.parties()
-                .mapToDouble(party -> facts.rows(shares.atoms(party)))
+        double once = shares.atomGroups()
+                .mapToDouble(atomGroup -> statistics.rows(shares.atoms(atomGroup)))
                 .sum();
-        boolean banded = shares.layout().dimensions().stream().anyMatch(GridDimension.Bands.class::isInstance);
+        boolean banded = shares.scheme().dimensions().stream().anyMatch(GridDimension.Bands.class::isInstance);
         if (!banded && shares.rows() > 6 * once) {
             notes.add(
                     ("Advice: keeping all the tables within a narrow window of one time or amount, as in t3.ts <= t1.ts"

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** What the survey's profiles say about sets of atoms that travel together. */
+/** Derives the sizes and key distributions of sets of atoms that are routed together, from each atom's statistics. */
 final class RelationStatistics {
     /** A band over many atoms is judged by a part of each one's sample. */
     private static final int MOST_REACHES = 1 << 20;
@@ -64,7 +64,7 @@ final class RelationStatistics {
         double rows = rows(atoms);
         for (ExclusiveRows part : union(atoms)) {
             long[] slots = profile(part.atom)
-                    .tallies()
+                    .histograms()
                     .get(position(part.atom, column))
                     .slots();
             double scale = part.rows / rows / profile(part.atom).rows();

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/** What the survey says about how likely rows of two atoms are to match, in keys and in bounds. */
+/** Estimates from the statistics how likely rows of two atoms are to match, on keys and on bounds. */
 final class SelectivityEstimator {
     private static final int TRIED_PAIRS = 512;
     /** A slot with this many times the usual rows has a heavy value. */
@@ -28,7 +28,7 @@ final class SelectivityEstimator {
     /** The atoms that a condition or a bound reads. */
     final long tested;
 
-    private final RelationStatistics facts;
+    private final RelationStatistics statistics;
     private final double[][] distinct;
     private final Slots[][] slots;
     private final Map<List<Integer>, Double> skews = new HashMap<>();
@@ -46,15 +46,15 @@ final class SelectivityEstimator {
                             .toArray());
         }
 
-        /** The fraction of all rows that a slot has beyond its due. */
+        /** The fraction of all rows that a slot has beyond an even share. */
         double excess(int slot) {
             return Math.max(0, counts[slot] / total - 1.0 / counts.length);
         }
     }
 
-    SelectivityEstimator(RelationStatistics facts) {
-        this.facts = facts;
-        this.query = facts.query();
+    SelectivityEstimator(RelationStatistics statistics) {
+        this.statistics = statistics;
+        this.query = statistics.query();
         this.holders = IntStream.range(0, query.variables().size())
                 .mapToLong(query::holders)
                 .toArray();
@@ -66,9 +66,10 @@ final class SelectivityEstimator {
         for (int atom = 0; atom < query.size(); atom++) {
             passing.add(new LinkedHashMap<>());
             for (int position = 0; position < variables[atom].length; position++) {
-                distinct[atom][variables[atom][position]] = facts.profile(atom).distinct(position);
-                slots[atom][variables[atom][position]] =
-                        Slots.of(facts.profile(atom).tallies().get(position).slots());
+                distinct[atom][variables[atom][position]] =
+                        statistics.profile(atom).distinct(position);
+                slots[atom][variables[atom][position]] = Slots.of(
+                        statistics.profile(atom).histograms().get(position).slots());
             }
         }
         long atoms = query.conditions().stream()
@@ -82,7 +83,7 @@ final class SelectivityEstimator {
         return distinct[atom][variable];
     }
 
-    /** As many as any atom has. */
+    /** The distinct values of a variable, taken as the most that any atom has. */
     double values(int variable) {
         return Arrays.stream(distinct)
                 .mapToDouble(byVariable -> byVariable[variable])
@@ -94,24 +95,24 @@ final class SelectivityEstimator {
         return slots[atom][variable].counts.length;
     }
 
-    /** The slots of a variable that have this fraction of an atom's rows beyond their due. */
+    /** The slots of a variable that have this fraction of an atom's rows beyond an even share. */
     IntStream slotsAbove(int atom, int variable, double fraction) {
         return IntStream.range(0, slots(atom, variable)).filter(slot -> slots[atom][variable].excess(slot) > fraction);
     }
 
     /** The largest fraction of its pairs with another atom that one row of this atom is in, because of a heavy value. */
-    double lump(int atom) {
-        double lump = 0;
+    double stragglerShare(int atom) {
+        double stragglerShare = 0;
         for (int variable : variables[atom]) {
             double usual = rows(atom) / distinct[atom][variable];
             for (int other : JoinQuery.members(holders[variable] & ~(1L << atom))) {
                 Slots theirs = slots[other][variable];
                 for (int slot : theirs.heavy) {
-                    lump = Math.max(lump, theirs.excess(slot) / Math.max(1, usual));
+                    stragglerShare = Math.max(stragglerShare, theirs.excess(slot) / Math.max(1, usual));
                 }
             }
         }
-        return lump;
+        return stragglerShare;
     }
 
     /** How many times more pairs of two atoms agree on a variable than averages say, because busy values are busy in both. */
@@ -132,7 +133,7 @@ final class SelectivityEstimator {
 
     /**
      * At least what fraction of pairs agree, outside the skipped slots. Values fall into slots at random, so the
-     * covariance of two tallies measures the size of their join.
+     * covariance of two histograms measures the size of their join.
      */
     private static double agreeing(Slots left, Slots right, int[] skipped) {
         var isSkipped = new BitSet();
@@ -194,7 +195,7 @@ final class SelectivityEstimator {
     }
 
     private double[] values(Measure measure) {
-        long[] words = facts.profile(measure.atom()).sample().column(measure.column());
+        long[] words = statistics.profile(measure.atom()).sample().column(measure.column());
         return new SplittableRandom(measure.atom())
                 .ints(TRIED_PAIRS, 0, words.length)
                 .mapToDouble(entry -> measure.value(words[entry]))
@@ -202,6 +203,6 @@ final class SelectivityEstimator {
     }
 
     double rows(int atom) {
-        return facts.profile(atom).rows();
+        return statistics.profile(atom).rows();
     }
 }

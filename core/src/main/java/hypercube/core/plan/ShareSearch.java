@@ -6,8 +6,8 @@ import java.util.concurrent.CancellationException;
 /**
  * The shares optimiser: the integer shares that leave the busiest cell the fewest rows.
  *
- * <p>A cell gets, of each party's rows, the product of the fractions that the dimensions leave it. The search fixes one
- * share at a time, and abandons a branch that could not win even if each party had all the remaining cells to itself.
+ * <p>A cell gets, of each group's rows, the product of the fractions that the dimensions leave it. The search fixes one
+ * share at a time, and abandons a branch that could not win even if each group had all the remaining cells to itself.
  * Of the shares that leave the same room for the rest it tries only the largest, so a level has about twice the square
  * root of the cells as branches. It is exact unless it runs out of steps, which takes a dozen variables or so; a greedy
  * first answer covers that.
@@ -17,13 +17,13 @@ final class ShareSearch {
     /** Of two grids with the same load, the smaller ships less. */
     private static final double TIE = 1 + 1e-9;
 
-    private final RelationStatistics facts;
-    private final GridScheme layout;
+    private final RelationStatistics statistics;
+    private final GridScheme scheme;
     private final int[] caps;
-    private final int parties;
-    /** By dimension, share and party; filled when first needed. */
+    private final int atomGroups;
+    /** By dimension, share and group; filled when first needed. */
     private final double[][][] fractions;
-    /** By party, the last dimension that it holds. */
+    /** By group, the last dimension that it holds. */
     private final int[] lastHeld;
 
     private final int[] shares;
@@ -36,33 +36,35 @@ final class ShareSearch {
      *
      * @param caps the largest share that each dimension may have
      */
-    static ShareAssignment best(RelationStatistics facts, GridScheme layout, int cells, int[] caps) {
+    static ShareAssignment best(RelationStatistics statistics, GridScheme scheme, int cells, int[] caps) {
         if (Thread.currentThread().isInterrupted()) {
             throw new CancellationException("Planning was interrupted");
         }
-        var search = new ShareSearch(facts, layout, cells, caps);
-        double[] rows = new double[search.parties];
-        Arrays.setAll(rows, party -> facts.rows(layout.parties().get(party).atoms()));
+        var search = new ShareSearch(statistics, scheme, cells, caps);
+        double[] rows = new double[search.atomGroups];
+        Arrays.setAll(
+                rows,
+                atomGroup -> statistics.rows(scheme.atomGroups().get(atomGroup).atoms()));
         search.climb(rows, cells);
         search.descend(0, rows, cells);
         search.shrink();
-        return new ShareAssignment(facts, layout, search.best);
+        return new ShareAssignment(statistics, scheme, search.best);
     }
 
-    static ShareAssignment best(RelationStatistics facts, GridScheme layout, int cells) {
-        int[] caps = new int[layout.dimensions().size()];
+    static ShareAssignment best(RelationStatistics statistics, GridScheme scheme, int cells) {
+        int[] caps = new int[scheme.dimensions().size()];
         Arrays.fill(caps, cells);
-        return best(facts, layout, cells, caps);
+        return best(statistics, scheme, cells, caps);
     }
 
-    private ShareSearch(RelationStatistics facts, GridScheme layout, int cells, int[] caps) {
-        this.facts = facts;
-        this.layout = layout;
+    private ShareSearch(RelationStatistics statistics, GridScheme scheme, int cells, int[] caps) {
+        this.statistics = statistics;
+        this.scheme = scheme;
         this.caps = caps;
-        this.parties = layout.parties().size();
+        this.atomGroups = scheme.atomGroups().size();
         this.fractions = new double[caps.length][cells + 2][];
-        this.lastHeld = layout.parties().stream()
-                .mapToInt(party -> party.holds().stream()
+        this.lastHeld = scheme.atomGroups().stream()
+                .mapToInt(atomGroup -> atomGroup.uses().stream()
                         .mapToInt(GridScheme.DimensionUse::dimension)
                         .max()
                         .orElse(-1))
@@ -72,11 +74,11 @@ final class ShareSearch {
 
     private void descend(int dimension, double[] loads, int room) {
         double bound = 0;
-        for (int party = 0; party < parties; party++) {
-            boolean open = lastHeld[party] >= dimension;
-            bound += !open ? loads[party] : layout.isFolded(dimension) ? 0 : loads[party] / room;
+        for (int atomGroup = 0; atomGroup < atomGroups; atomGroup++) {
+            boolean open = lastHeld[atomGroup] >= dimension;
+            bound += !open ? loads[atomGroup] : scheme.isFolded(dimension) ? 0 : loads[atomGroup] / room;
         }
-        steps += parties;
+        steps += atomGroups;
         if (bound * TIE >= bestLoad || steps > MAX_STEPS) {
             return;
         }
@@ -86,18 +88,18 @@ final class ShareSearch {
             return;
         }
         int most = Math.min(room, caps[dimension]);
-        double[] next = new double[parties];
-        boolean last = dimension == shares.length - 1 && !layout.isFolded(dimension);
-        for (int share = last ? most : 1; share <= most && layout.cells(dimension, share) <= room; share++) {
-            if (!layout.isFolded(dimension)) {
+        double[] next = new double[atomGroups];
+        boolean last = dimension == shares.length - 1 && !scheme.isFolded(dimension);
+        for (int share = last ? most : 1; share <= most && scheme.cells(dimension, share) <= room; share++) {
+            if (!scheme.isFolded(dimension)) {
                 share = Math.min(most, room / (room / share));
             }
             double[] fraction = fractions(dimension, share);
-            for (int party = 0; party < parties; party++) {
-                next[party] = loads[party] * fraction[party];
+            for (int atomGroup = 0; atomGroup < atomGroups; atomGroup++) {
+                next[atomGroup] = loads[atomGroup] * fraction[atomGroup];
             }
             shares[dimension] = share;
-            descend(dimension + 1, next, room / layout.cells(dimension, share));
+            descend(dimension + 1, next, room / scheme.cells(dimension, share));
         }
     }
 
@@ -110,13 +112,13 @@ final class ShareSearch {
             double bestGain = 0;
             for (int dimension = 0; dimension < shares.length; dimension++) {
                 int share = shares[dimension];
-                long others = used / layout.cells(dimension, share);
-                if (share < caps[dimension] && others * layout.cells(dimension, share + 1) <= cells) {
+                long others = used / scheme.cells(dimension, share);
+                if (share < caps[dimension] && others * scheme.cells(dimension, share + 1) <= cells) {
                     double saved = 0;
-                    for (int party = 0; party < parties; party++) {
-                        saved += loads[party] * (1 - step(dimension, party));
+                    for (int atomGroup = 0; atomGroup < atomGroups; atomGroup++) {
+                        saved += loads[atomGroup] * (1 - step(dimension, atomGroup));
                     }
-                    double gain = saved / Math.log((double) layout.cells(dimension, share + 1) * others / used);
+                    double gain = saved / Math.log((double) scheme.cells(dimension, share + 1) * others / used);
                     chosen = gain > bestGain ? dimension : chosen;
                     bestGain = Math.max(gain, bestGain);
                 }
@@ -124,10 +126,10 @@ final class ShareSearch {
             if (chosen < 0) {
                 break;
             }
-            for (int party = 0; party < parties; party++) {
-                loads[party] *= step(chosen, party);
+            for (int atomGroup = 0; atomGroup < atomGroups; atomGroup++) {
+                loads[atomGroup] *= step(chosen, atomGroup);
             }
-            used = used / layout.cells(chosen, shares[chosen]) * layout.cells(chosen, ++shares[chosen]);
+            used = used / scheme.cells(chosen, shares[chosen]) * scheme.cells(chosen, ++shares[chosen]);
         }
         best = shares.clone();
         bestLoad = Arrays.stream(loads).sum();
@@ -139,7 +141,7 @@ final class ShareSearch {
             while (best[dimension] > 1) {
                 int[] fewer = best.clone();
                 fewer[dimension] /= 2;
-                if (new ShareAssignment(facts, layout, fewer).load() > bestLoad * TIE) {
+                if (new ShareAssignment(statistics, scheme, fewer).load() > bestLoad * TIE) {
                     break;
                 }
                 best = fewer;
@@ -147,8 +149,9 @@ final class ShareSearch {
         }
     }
 
-    private double step(int dimension, int party) {
-        return fractions(dimension, shares[dimension] + 1)[party] / fractions(dimension, shares[dimension])[party];
+    private double step(int dimension, int atomGroup) {
+        return fractions(dimension, shares[dimension] + 1)[atomGroup]
+                / fractions(dimension, shares[dimension])[atomGroup];
     }
 
     private void offer(double load) {
@@ -160,10 +163,10 @@ final class ShareSearch {
 
     private double[] fractions(int dimension, int share) {
         if (fractions[dimension][share] == null) {
-            fractions[dimension][share] = new double[parties];
+            fractions[dimension][share] = new double[atomGroups];
             Arrays.setAll(
                     fractions[dimension][share],
-                    party -> ShareAssignment.fraction(facts, layout, party, dimension, share));
+                    atomGroup -> ShareAssignment.fraction(statistics, scheme, atomGroup, dimension, share));
         }
         return fractions[dimension][share];
     }

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The grid for a join like {@code transfers(a,b) transfers(b,c) transfers(c,a)}, from table sizes alone. */
+/** Plans the grid for a join like {@code transfers(a,b) transfers(b,c) transfers(c,a)}, from table sizes alone. */
 public final class SizeOnlyPlanner {
     private static final int MAX_WORKERS = 1_000_000;
     private static final Pattern ATOM =
@@ -45,18 +45,18 @@ public final class SizeOnlyPlanner {
         return new SizeOnlyPlanner(new RelationStatistics(query, profiles), tables, workers);
     }
 
-    private SizeOnlyPlanner(RelationStatistics facts, List<String> tables, int workers) {
-        this.query = facts.query();
+    private SizeOnlyPlanner(RelationStatistics statistics, List<String> tables, int workers) {
+        this.query = statistics.query();
         this.tables = tables;
         this.workers = workers;
-        var layouts = new GridSchemeEnumerator(facts, List.of());
-        this.textbook = ShareSearch.best(facts, layouts.separate(), workers);
-        var others = Stream.concat(layouts.folded().stream(), layouts.merged(textbook).stream())
-                .map(layout -> ShareSearch.best(facts, layout, workers));
+        var schemes = new GridSchemeEnumerator(statistics, List.of());
+        this.textbook = ShareSearch.best(statistics, schemes.separate(), workers);
+        var others = Stream.concat(schemes.folded().stream(), schemes.merged(textbook).stream())
+                .map(scheme -> ShareSearch.best(statistics, scheme, workers));
         this.best = Stream.concat(Stream.of(textbook), others)
                 .min(Comparator.comparingDouble(ShareAssignment::load))
                 .orElseThrow();
-        this.fractional = FractionalShares.of(facts, workers);
+        this.fractional = FractionalShares.of(statistics, workers);
     }
 
     /** The figures under the names that JSON output gives them. */
@@ -76,7 +76,7 @@ public final class SizeOnlyPlanner {
 
     public String text() {
         var text = new StringBuilder();
-        boolean folded = best.layout().parties().size() < query.size();
+        boolean folded = best.scheme().atomGroups().size() < query.size();
         text.append("%,d cells for %,d workers, %,d idle%s%n"
                 .formatted(best.cells(), workers, workers - best.cells(), folded ? "; the self-join is folded" : ""));
         shares().forEach((variable, share) -> text.append("  share %,5d  %s (fractional, unfolded: %.2f)%n"
@@ -94,7 +94,7 @@ public final class SizeOnlyPlanner {
         Map<String, Integer> shares = new LinkedHashMap<>();
         query.variables().forEach(variable -> shares.put(variable, 1));
         for (int dimension = 0; dimension < best.shares().length; dimension++) {
-            for (String name : best.layout().dimensions().get(dimension).names(query)) {
+            for (String name : best.scheme().dimensions().get(dimension).names(query)) {
                 shares.put(name, best.shares()[dimension]);
             }
         }
@@ -111,11 +111,12 @@ public final class SizeOnlyPlanner {
 
     private Map<String, Double> copies() {
         Map<String, Double> copies = new LinkedHashMap<>();
-        best.parties().forEach(party -> {
-            long atoms = best.atoms(party);
+        best.atomGroups().forEach(atomGroup -> {
+            long atoms = best.atoms(atomGroup);
             String table =
                     tables.get(query.atom(Long.numberOfTrailingZeros(atoms)).source());
-            copies.merge(table, best.rows(party) / Math.max(1, best.facts().rows(atoms)), Double::sum);
+            copies.merge(
+                    table, best.rows(atomGroup) / Math.max(1, best.statistics().rows(atoms)), Double::sum);
         });
         copies.replaceAll((table, count) -> Math.round(100 * count) / 100.0);
         return copies;

@@ -16,12 +16,12 @@ public record Measure(String name, int atom, int column, boolean floating, boole
     }
 
     /** Bounds do not hold for NaN, nor for values so large that the query's own arithmetic may overflow. */
-    public boolean isWild(long word) {
+    public boolean isOutOfRange(long word) {
         return !(Math.abs(value(word)) < TAME) || divisor && value(word) <= 0;
     }
 
-    /** If so, its bounds may be used only once the survey has seen every value. */
-    public boolean mayBeWild() {
+    /** If so, its bounds may be used only once the statistics pass has seen every value. */
+    public boolean mayBeOutOfRange() {
         return floating || divisor;
     }
 }

@@ -4,13 +4,14 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What the ledger saw of one block.
+ * What one block of inner joins really shuffled, and how long it took.
  *
  * @param round 1, or one more than the latest round among the blocks that feed this one
  * @param rows every copy granted to a cell, in every attempt
  * @param cellRows the rows that each cell reads, counted once
  * @param cellMillis the time spent on each cell, over all its slices
- * @param phaseMillis the wall time of the survey, the plan, the map side and the join; and what the tasks spent fetching
+ * @param phaseMillis the wall time of the statistics, the plan, the map side and the join; and what the tasks spent
+ *     fetching
  * @param events what went wrong on the way, and what was done about it
  */
 public record JoinReport(

@@ -14,7 +14,7 @@ public record QueryReport(QueryEstimate estimate, List<JoinReport> blocks, long 
         return blocks.stream().mapToLong(JoinReport::rows).sum();
     }
 
-    /** The estimate's fields and the ledger's, under the names that JSON output gives them. */
+    /** The estimated and the measured figures, under the names that JSON output gives them. */
     public Map<String, Object> fields() {
         var fields = estimate.fields();
         fields.put("shuffled_rows", shuffledRows());

@@ -2,7 +2,10 @@ package hypercube.core.route;
 
 import java.io.Serializable;
 
-/** How a lane's rows get their coordinates along one dimension. A lane is copied along every dimension that it lacks. */
+/**
+ * How a routing group's rows get their coordinates along one dimension. A routing group is copied along every dimension
+ * that it lacks.
+ */
 public sealed interface RoutingAxis extends Serializable {
     int share();
 

@@ -9,20 +9,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Applies one lane of a routing to the chunks of one split. */
+/** Applies one routing group of a routing to the chunks of one split. */
 public final class RowRouter {
     /** Hears of each tile that a row belongs to, once. */
     public interface Destinations {
         void add(int tile, int row, long mask);
     }
 
-    private final RoutingGroup lane;
+    private final RoutingGroup group;
     private final int split;
     private final RoutingAxis[] axes;
     private final int[] strides;
     private final int[] bandAxes;
     private final int[] otherAxes;
-    /** By axis, split and place along the lane's side: the buckets there. */
+    /** By axis, split and place along the routing group's side: the buckets there. */
     private final int[][][][] blocks;
     /** By band axis and atom. */
     private final Band.Reach[][] reaches;
@@ -36,10 +36,10 @@ public final class RowRouter {
     private int keyCount;
     private int refined;
 
-    public RowRouter(RoutingGroup lane, int split) {
-        this.lane = lane;
+    public RowRouter(RoutingGroup group, int split) {
+        this.group = group;
         this.split = split;
-        this.axes = lane.axes().toArray(RoutingAxis[]::new);
+        this.axes = group.axes().toArray(RoutingAxis[]::new);
         this.strides = new int[axes.length];
         for (int axis = axes.length - 1, stride = 1; axis >= 0; stride *= axes[axis--].share()) {
             strides[axis] = stride;
@@ -56,18 +56,18 @@ public final class RowRouter {
                         .mapToObj(((RoutingAxis.Banded) axes[axis]).band().reaches()::get)
                         .toArray(Band.Reach[]::new))
                 .toArray(Band.Reach[][]::new);
-        this.byKeys = new int[lane.firstTile().length];
-        this.byBands = new int[lane.firstTile().length];
-        this.bandMasks = new long[lane.firstTile().length];
+        this.byKeys = new int[group.firstTile().length];
+        this.byBands = new int[group.firstTile().length];
+        this.bandMasks = new long[group.firstTile().length];
     }
 
     public void route(InputChunk chunk, Destinations out) {
         ColumnarRows rows = chunk.rows();
-        long[] union = chunk.union(lane.atoms());
-        boolean alike = IntStream.of(JoinQuery.members(lane.atoms())).allMatch(atom -> chunk.live(atom) == union);
-        int[] firstTile = lane.firstTile();
+        long[] union = chunk.union(group.atoms());
+        boolean alike = IntStream.of(JoinQuery.members(group.atoms())).allMatch(atom -> chunk.live(atom) == union);
+        int[] firstTile = group.firstTile();
         for (int row : RowSets.rows(union)) {
-            long mask = alike ? lane.atoms() : chunk.mask(lane.atoms(), row);
+            long mask = alike ? group.atoms() : chunk.mask(group.atoms(), row);
             placeByKeys(rows, row, mask);
             int bandCount = placeByBands(rows, row, mask);
             for (int band = 0; band < bandCount; band++) {
@@ -112,7 +112,7 @@ public final class RowRouter {
     }
 
     private long identify(ColumnarRows rows, int row, long mask) {
-        long hash = WordHash.route(rows.hash(lane.columns(), row) + mask);
+        long hash = WordHash.route(rows.hash(group.columns(), row) + mask);
         return WordHash.route(hash + ((long) split << 32) + occurrences.next(hash)) | 1;
     }
 

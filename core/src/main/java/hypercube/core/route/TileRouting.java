@@ -9,4 +9,4 @@ import java.util.List;
  * <p>The grid's points each join one tile of each atom. An output tuple has exactly one owner because, along each
  * dimension, its rows have exactly one coordinate in common: see {@link RoutingAxis}.
  */
-public record TileRouting(List<RoutingGroup> lanes, int tiles) implements Serializable {}
+public record TileRouting(List<RoutingGroup> groups, int tiles) implements Serializable {}

@@ -36,12 +36,12 @@ final class OutOfCoreJoin {
     private int depth;
     private int batches;
 
-    OutOfCoreJoin(TileBuffer holding, GridRegion region, PartRange parts, LocalJoin join, long roomBytes) {
+    OutOfCoreJoin(TileBuffer buffer, GridRegion region, PartRange parts, LocalJoin join, long roomBytes) {
         this.join = join;
         this.parts = parts;
         this.roomBytes = roomBytes;
         for (int atom : join.order().atoms(join.query())) {
-            loops.add(new BatchLoop(atom, holding.blocks(region, atom), holding.cargo(atom)));
+            loops.add(new BatchLoop(atom, buffer.blocks(region, atom), buffer.schema(atom)));
         }
     }
 
@@ -71,7 +71,7 @@ final class OutOfCoreJoin {
     private final class BatchLoop {
         private final int atom;
         private final List<TileBlock> blocks;
-        private final TileSchema cargo;
+        private final TileSchema schema;
         /** By variable, the keys that the outer batches have. */
         private Map<Integer, KeyFilter> filters = Map.of();
 
@@ -79,10 +79,10 @@ final class OutOfCoreJoin {
         private UnpackedTiles batch;
         private long bytes;
 
-        BatchLoop(int atom, List<TileBlock> blocks, TileSchema cargo) {
+        BatchLoop(int atom, List<TileBlock> blocks, TileSchema schema) {
             this.atom = atom;
             this.blocks = blocks;
-            this.cargo = cargo;
+            this.schema = schema;
         }
 
         void open(Map<Integer, KeyFilter> outer) {
@@ -94,16 +94,16 @@ final class OutOfCoreJoin {
             batch = null;
             bytes = 0;
             long allowance = allowance();
-            var picker = new RowGatherer(cargo.columns());
-            while (position < blocks.size() && (picker.size() == 0 || bytes < allowance)) {
+            var gatherer = new RowGatherer(schema.columns());
+            while (position < blocks.size() && (gatherer.size() == 0 || bytes < allowance)) {
                 join.yieldToOthers();
-                picker.open(blocks.get(position++), atom);
-                sift(picker);
-                picker.take();
-                bytes = cargo.pickedBytes(picker);
+                gatherer.open(blocks.get(position++), atom);
+                sift(gatherer);
+                gatherer.take();
+                bytes = schema.pickedBytes(gatherer);
             }
-            if (picker.size() > 0) {
-                batch = new UnpackedTiles(picker.rows(), atom);
+            if (gatherer.size() > 0) {
+                batch = new UnpackedTiles(gatherer.rows(), atom);
                 batches++;
             }
             return batch != null;
@@ -124,38 +124,38 @@ final class OutOfCoreJoin {
             return within;
         }
 
-        private void sift(RowGatherer picker) {
-            if (depth == 0 && join.order().division().sifted()) {
-                keepParts(picker);
+        private void sift(RowGatherer gatherer) {
+            if (depth == 0 && join.order().partitioner().outOfCore()) {
+                keepParts(gatherer);
             }
             for (Atom.Key key : join.query().atom(atom).keys()) {
                 KeyFilter filter = filters.get(key.variable());
                 if (filter != null) {
-                    long[] keys = picker.words(key.column());
-                    filter.judge(keys, picker.picked());
-                    picker.keepZeros(keys);
+                    long[] keys = gatherer.words(key.column());
+                    filter.judge(keys, gatherer.picked());
+                    gatherer.keepZeros(keys);
                 }
             }
         }
 
         /** Rows go by their first key, so that the next atom is thinned as much; or by all their words. */
-        private void keepParts(RowGatherer picker) {
-            SlicePartitioner division = join.order().division();
+        private void keepParts(RowGatherer gatherer) {
+            SlicePartitioner partitioner = join.order().partitioner();
             List<Integer> binds = ((JoinOrder.Scan) join.order().steps().get(0)).binds();
             boolean keyed = !binds.isEmpty();
-            long[] digests = keyed && division.heavy().isEmpty() ? null : digests(picker);
-            long[] keys = keyed ? picker.words(join.query().atom(atom).column(binds.get(0))) : digests;
-            for (int i = 0; i < picker.picked(); i++) {
-                boolean byKey = digests == null || keyed && !division.isHeavy(keys[i]);
+            long[] digests = keyed && partitioner.heavy().isEmpty() ? null : digests(gatherer);
+            long[] keys = keyed ? gatherer.words(join.query().atom(atom).column(binds.get(0))) : digests;
+            for (int i = 0; i < gatherer.picked(); i++) {
+                boolean byKey = digests == null || keyed && !partitioner.isHeavy(keys[i]);
                 keys[i] = parts.excludes(WordHash.index(byKey ? keys[i] : digests[i]));
             }
-            picker.keepZeros(keys);
+            gatherer.keepZeros(keys);
         }
 
-        private long[] digests(RowGatherer picker) {
-            long[] digests = new long[picker.picked()];
+        private long[] digests(RowGatherer gatherer) {
+            long[] digests = new long[gatherer.picked()];
             for (int column : join.query().atom(atom).columns()) {
-                long[] words = picker.words(column);
+                long[] words = gatherer.words(column);
                 for (int i = 0; i < digests.length; i++) {
                     digests[i] = WordHash.index(digests[i]) + words[i];
                 }

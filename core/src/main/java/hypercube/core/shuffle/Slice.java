@@ -10,7 +10,9 @@ import java.io.Serializable;
  * @param isPiece whether its regions use only some of the tiles that are fetched for it
  */
 public record Slice(Cell cell, PartRange parts, boolean isPiece) implements Serializable {
-    /** When a region is sifted, what one atom may take of the memory that is left for it and those after it. */
+    /**
+     * When a region is joined out of core, what one atom may take of the memory that is left for it and those after it.
+     */
     public static double shareOfRoom(int atomsLeft) {
         return 2.0 / (atomsLeft + 1);
     }

@@ -9,53 +9,54 @@ import java.util.Map;
 
 /**
  * Runs the join over a slice's regions, in the memory that can be had. At best, tiles are unpacked once for all the
- * slices of a cell; else once for this slice; and else each region is {@link OutOfCoreJoin sifted}.
+ * slices of a cell; else once for this slice; and else each region is {@link OutOfCoreJoin joined out of core}.
  */
 public final class SliceRunner implements AutoCloseable {
-    private final TileBuffer holding;
+    private final TileBuffer buffer;
     private final Slice slice;
     private final LocalJoin join;
     private final Iterator<GridRegion> regions;
     private final Map<List<Integer>, UnpackedTiles> unpacked;
-    private OutOfCoreJoin sifting;
+    private OutOfCoreJoin outOfCore;
     private long reserved;
 
-    /** @param cores how many slices may run at once in the holding's memory */
-    public SliceRunner(TileBuffer holding, Slice slice, LocalJoin join, int cores) throws InterruptedException {
-        this.holding = holding;
+    /** @param cores how many slices may run at once in the buffer's memory */
+    public SliceRunner(TileBuffer buffer, Slice slice, LocalJoin join, int cores) throws InterruptedException {
+        this.buffer = buffer;
         this.slice = slice;
         this.join = join;
         this.regions = slice.cell().regions().iterator();
-        boolean mustSift = join.order().division().sifted();
-        var shared =
-                mustSift || slice.isPiece() ? null : holding.shared(slice.cell().regions(), join);
+        boolean mustGoOutOfCore = join.order().partitioner().outOfCore();
+        var shared = mustGoOutOfCore || slice.isPiece()
+                ? null
+                : buffer.shared(slice.cell().regions(), join);
         if (shared != null) {
             unpacked = shared;
             return;
         }
-        long wanted = holding.unpackedBytes(slice.cell().regions());
-        reserved = Math.min(wanted, holding.memory().limit() / cores);
-        while (reserved > 0 && !holding.memory().tryReserve(reserved)) {
-            // Reading a piece from disk once costs far less than sifting it.
-            boolean madeRoom = reserved == wanted && !mustSift && holding.spill();
+        long wanted = buffer.unpackedBytes(slice.cell().regions());
+        reserved = Math.min(wanted, buffer.memory().limit() / cores);
+        while (reserved > 0 && !buffer.memory().tryReserve(reserved)) {
+            // Reading a piece from disk once costs far less than joining it out of core.
+            boolean madeRoom = reserved == wanted && !mustGoOutOfCore && buffer.spill();
             reserved = madeRoom ? reserved : reserved * 15 / 16;
         }
-        unpacked = reserved == wanted && !mustSift ? new HashMap<>() : null;
+        unpacked = reserved == wanted && !mustGoOutOfCore ? new HashMap<>() : null;
     }
 
     /** Moves the join's cursors to the next tuple. */
     public boolean next() {
         while (!join.next()) {
             join.release();
-            List<UnpackedTiles> inputs = sifting == null ? null : sifting.next();
+            List<UnpackedTiles> inputs = outOfCore == null ? null : outOfCore.next();
             if (inputs != null) {
                 join.start(inputs, slice.parts());
             } else if (!regions.hasNext()) {
                 return false;
             } else if (unpacked != null) {
-                join.start(holding.inputs(regions.next(), unpacked), slice.parts());
+                join.start(buffer.inputs(regions.next(), unpacked), slice.parts());
             } else {
-                sifting = new OutOfCoreJoin(holding, regions.next(), slice.parts(), join, reserved);
+                outOfCore = new OutOfCoreJoin(buffer, regions.next(), slice.parts(), join, reserved);
             }
         }
         return true;
@@ -64,7 +65,7 @@ public final class SliceRunner implements AutoCloseable {
     @Override
     public void close() {
         join.release();
-        holding.memory().release(reserved);
+        buffer.memory().release(reserved);
         reserved = 0;
     }
 }

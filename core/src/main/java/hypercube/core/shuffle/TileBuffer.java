@@ -32,19 +32,20 @@ public final class TileBuffer implements AutoCloseable {
     private static final int MAX_WAITS = 4000;
 
     private final FetchManifest manifest;
-    private final List<TileSchema> cargo;
+    private final List<TileSchema> schema;
     private final MemoryBudget memory;
     private final Supplier<Path> scratchFile;
     private final Map<Integer, List<TileBlock>> tiles = new HashMap<>();
-    private SpillFile spool;
+    private SpillFile spillFile;
     private Map<List<Integer>, UnpackedTiles> shared;
     private long sharedBytes;
     private long packedBytes;
     private int waits;
 
-    public TileBuffer(FetchManifest manifest, List<TileSchema> cargo, MemoryBudget memory, Supplier<Path> scratchFile) {
+    public TileBuffer(
+            FetchManifest manifest, List<TileSchema> schema, MemoryBudget memory, Supplier<Path> scratchFile) {
         this.manifest = manifest;
-        this.cargo = cargo;
+        this.schema = schema;
         this.memory = memory;
         this.scratchFile = scratchFile;
         boolean fits = memory.tryReserve(UNPACKING_FACTOR * manifest.bytes());
@@ -52,7 +53,7 @@ public final class TileBuffer implements AutoCloseable {
             memory.release((UNPACKING_FACTOR - 1) * manifest.bytes());
             packedBytes = manifest.bytes();
         }
-        this.spool = fits ? null : new SpillFile(scratchFile.get());
+        this.spillFile = fits ? null : new SpillFile(scratchFile.get());
     }
 
     public FetchManifest manifest() {
@@ -67,7 +68,7 @@ public final class TileBuffer implements AutoCloseable {
                 at += headers.get(headers.size() - 1).length()) {
             headers.add(TileBlockHeader.read(bytes, at));
         }
-        long start = spool == null ? 0 : spool.append(bytes);
+        long start = spillFile == null ? 0 : spillFile.append(bytes);
         List<TileBlock> blocks = new ArrayList<>();
         int next = 0;
         for (TileBlockHeader header : headers) {
@@ -76,9 +77,9 @@ public final class TileBuffer implements AutoCloseable {
             }
             int at = next;
             blocks.add(
-                    spool == null
+                    spillFile == null
                             ? new TileBlock(header, () -> ByteBuffer.wrap(bytes).position(at))
-                            : spooled(header, start + at));
+                            : blockOnDisk(header, start + at));
             next += header.length();
         }
         return blocks;
@@ -94,19 +95,19 @@ public final class TileBuffer implements AutoCloseable {
      * their rows are worth, and accounts for those that are left. The rows are the same afterwards, even if it fails.
      */
     public synchronized void consolidate() {
-        for (int i = 0; spool != null && i < manifest.tiles().length; i++) {
+        for (int i = 0; spillFile != null && i < manifest.tiles().length; i++) {
             List<TileBlock> blocks = tiles.getOrDefault(manifest.tiles()[i], List.of());
             List<TileBlock> small = blocks.stream().filter(TileBuffer::isSmall).toList();
             for (int from = 0; from + BLOCKS_JOINED <= small.size(); from += BLOCKS_JOINED) {
                 List<TileBlock> some = small.subList(from, from + BLOCKS_JOINED);
                 TileBlock joined =
-                        receive(cargo(manifest.readers()[i]).repack(some)).get(0);
+                        receive(schema(manifest.readers()[i]).repack(some)).get(0);
                 blocks.removeAll(new HashSet<>(some));
                 blocks.add(joined);
             }
         }
         long blockCount = tiles.values().stream().mapToLong(List::size).sum();
-        long more = (spool == null ? manifest.bytes() : 0) + BLOCK_BYTES * blockCount - packedBytes;
+        long more = (spillFile == null ? manifest.bytes() : 0) + BLOCK_BYTES * blockCount - packedBytes;
         if (more < 0) {
             memory.release(-more);
         }
@@ -142,10 +143,10 @@ public final class TileBuffer implements AutoCloseable {
 
     /** Moves the packed tiles to disk, unless they are there. Returns whether it did. */
     synchronized boolean spill() {
-        if (spool != null) {
+        if (spillFile != null) {
             return false;
         }
-        spool = new SpillFile(scratchFile.get());
+        spillFile = new SpillFile(scratchFile.get());
         tiles.values().forEach(blocks -> blocks.replaceAll(this::spilled));
         releasePacked();
         return true;
@@ -155,8 +156,8 @@ public final class TileBuffer implements AutoCloseable {
     public synchronized void close() {
         rest();
         releasePacked();
-        if (spool != null) {
-            spool.close();
+        if (spillFile != null) {
+            spillFile.close();
         }
     }
 
@@ -164,8 +165,8 @@ public final class TileBuffer implements AutoCloseable {
         return memory;
     }
 
-    TileSchema cargo(int atom) {
-        return cargo.get(atom);
+    TileSchema schema(int atom) {
+        return schema.get(atom);
     }
 
     synchronized List<TileBlock> blocks(GridRegion region, int atom) {
@@ -179,10 +180,10 @@ public final class TileBuffer implements AutoCloseable {
     long unpackedBytes(List<GridRegion> regions) {
         Map<Integer, Long> byTile = new HashMap<>();
         for (GridRegion region : regions) {
-            for (int atom = 0; atom < cargo.size(); atom++) {
+            for (int atom = 0; atom < schema.size(); atom++) {
                 int reader = atom;
                 byTile.computeIfAbsent(
-                        region.firstTile()[atom], tile -> cargo(reader).unpackedBytes(blocks(region, reader)));
+                        region.firstTile()[atom], tile -> schema(reader).unpackedBytes(blocks(region, reader)));
             }
         }
         return byTile.values().stream().mapToLong(bytes -> bytes).sum();
@@ -223,10 +224,10 @@ public final class TileBuffer implements AutoCloseable {
 
     /** A region's inputs, taken from {@code unpacked} or added to it. */
     synchronized List<UnpackedTiles> inputs(GridRegion region, Map<List<Integer>, UnpackedTiles> unpacked) {
-        return IntStream.range(0, cargo.size())
+        return IntStream.range(0, schema.size())
                 .mapToObj(atom -> unpacked.computeIfAbsent(
                         List.of(region.firstTile()[atom], region.tileCount()[atom]),
-                        missing -> new UnpackedTiles(blocks(region, atom), cargo(atom))))
+                        missing -> new UnpackedTiles(blocks(region, atom), schema(atom))))
                 .toList();
     }
 
@@ -238,7 +239,7 @@ public final class TileBuffer implements AutoCloseable {
     private TileBlock spilled(TileBlock block) {
         byte[] bytes = new byte[block.header().length()];
         block.bytes().get().get(bytes);
-        return spooled(block.header(), spool.append(bytes));
+        return blockOnDisk(block.header(), spillFile.append(bytes));
     }
 
     private static boolean isSmall(TileBlock block) {
@@ -246,7 +247,7 @@ public final class TileBuffer implements AutoCloseable {
     }
 
     /** Apart from {@link #receive}, so that the block does not hold on to the bytes that it came in. */
-    private TileBlock spooled(TileBlockHeader header, long position) {
-        return new TileBlock(header, () -> spool.readBlock(position, header.length()));
+    private TileBlock blockOnDisk(TileBlockHeader header, long position) {
+        return new TileBlock(header, () -> spillFile.readBlock(position, header.length()));
     }
 }

@@ -14,20 +14,20 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * What the tiles of an atom's lane hold: all that a cell needs to know of the routing.
+ * What the tiles of an atom's routing group hold: all that a cell needs to know of the routing.
  *
- * @param indexBytes for a row in the indexes of all the lane's atoms
+ * @param indexBytes for a row in the indexes of all the routing group's atoms
  * @param ownIndexBytes for a row in this atom's index alone
  */
 public record TileSchema(long atoms, int[] columns, long indexBytes, long ownIndexBytes) implements Serializable {
     public static List<TileSchema> byAtom(JoinQuery query, TileRouting routing) {
         return IntStream.range(0, query.size())
-                .mapToObj(atom -> routing.lanes().stream()
-                        .filter(lane -> JoinQuery.has(lane.atoms(), atom))
-                        .map(lane -> new TileSchema(
-                                lane.atoms(),
-                                lane.columns(),
-                                TrieIndex.rowBytes(query, lane.atoms()),
+                .mapToObj(atom -> routing.groups().stream()
+                        .filter(group -> JoinQuery.has(group.atoms(), atom))
+                        .map(group -> new TileSchema(
+                                group.atoms(),
+                                group.columns(),
+                                TrieIndex.rowBytes(query, group.atoms()),
                                 TrieIndex.rowBytes(query, 1L << atom)))
                         .findFirst()
                         .orElseThrow())
@@ -45,8 +45,8 @@ public record TileSchema(long atoms, int[] columns, long indexBytes, long ownInd
     }
 
     /** The memory that rows take once they are picked and indexed for this atom alone. */
-    long pickedBytes(RowGatherer picker) {
-        return picker.size() * (Long.BYTES * columns.length + ownIndexBytes) + 2 * picker.heapBytes();
+    long pickedBytes(RowGatherer gatherer) {
+        return gatherer.size() * (Long.BYTES * columns.length + ownIndexBytes) + 2 * gatherer.heapBytes();
     }
 
     /** The memory that blocks take once they are unpacked and indexed. */

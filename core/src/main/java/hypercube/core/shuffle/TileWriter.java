@@ -51,23 +51,24 @@ public final class TileWriter {
 
     /** Returns a digest of how many rows went to which tile, which a second attempt must match. */
     public long write(int source, int split, Iterator<InputChunk> chunks) {
-        List<RoutingGroup> lanes =
-                routing.lanes().stream().filter(lane -> lane.source() == source).toList();
+        List<RoutingGroup> groups = routing.groups().stream()
+                .filter(group -> group.source() == source)
+                .toList();
         List<RowRouter> routers =
-                lanes.stream().map(lane -> new RowRouter(lane, split)).toList();
+                groups.stream().map(group -> new RowRouter(group, split)).toList();
         digest = 0;
         chunks.forEachRemaining(chunk -> {
-            for (int index = 0; index < lanes.size(); index++) {
-                RoutingGroup lane = lanes.get(index);
+            for (int index = 0; index < groups.size(); index++) {
+                RoutingGroup group = groups.get(index);
                 routers.get(index).route(chunk, (tile, row, mask) -> {
                     if (routed == tiles.length) {
-                        makeRoom(lane, chunk.rows());
+                        makeRoom(group, chunk.rows());
                     }
                     tiles[routed] = tile;
                     rows[routed] = row;
                     masks[routed++] = mask;
                 });
-                pack(lane, chunk.rows());
+                pack(group, chunk.rows());
             }
         });
         return digest;
@@ -78,9 +79,9 @@ public final class TileWriter {
         return totals;
     }
 
-    private void makeRoom(RoutingGroup lane, ColumnarRows from) {
+    private void makeRoom(RoutingGroup group, ColumnarRows from) {
         if (routed == MAX_ROUTED_ROWS) {
-            pack(lane, from);
+            pack(group, from);
         } else {
             tiles = Arrays.copyOf(tiles, 2 * routed);
             rows = Arrays.copyOf(rows, 2 * routed);
@@ -88,7 +89,7 @@ public final class TileWriter {
         }
     }
 
-    private void pack(RoutingGroup lane, ColumnarRows from) {
+    private void pack(RoutingGroup group, ColumnarRows from) {
         if (routed == 0) {
             return;
         }
@@ -110,14 +111,14 @@ public final class TileWriter {
         }
         for (int tile = 0, start = 0; tile < routing.tiles(); start = ends[tile++]) {
             for (int at = start; at < ends[tile]; at += blockRows) {
-                pack(tile, lane, from, at, Math.min(ends[tile], at + blockRows));
+                pack(tile, group, from, at, Math.min(ends[tile], at + blockRows));
             }
         }
         routed = 0;
     }
 
-    private void pack(int tile, RoutingGroup lane, ColumnarRows from, int start, int end) {
-        byte[] block = blocks.write(tile, from, lane.columns(), sortedRows, sortedMasks, start, end);
+    private void pack(int tile, RoutingGroup group, ColumnarRows from, int start, int end) {
+        byte[] block = blocks.write(tile, from, group.columns(), sortedRows, sortedMasks, start, end);
         long weight = end - start;
         for (int i = start; i < end && from.weights() != null; i++) {
             weight += from.weight(sortedRows[i]) - 1;

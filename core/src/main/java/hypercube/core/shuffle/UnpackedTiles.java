@@ -20,9 +20,9 @@ final class UnpackedTiles implements LocalJoin.AtomInput {
     private final Map<Object, TrieIndex[]> indexes = new ConcurrentHashMap<>();
     private ColumnarRows rows;
 
-    UnpackedTiles(List<TileBlock> blocks, TileSchema cargo) {
-        this.source = cores -> TileBlockReader.read(blocks, cargo.columns(), cargo.atoms(), cores);
-        this.atoms = cargo.atoms();
+    UnpackedTiles(List<TileBlock> blocks, TileSchema schema) {
+        this.source = cores -> TileBlockReader.read(blocks, schema.columns(), schema.atoms(), cores);
+        this.atoms = schema.atoms();
     }
 
     /** Rows that were picked for one atom. */

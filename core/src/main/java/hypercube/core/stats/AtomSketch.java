@@ -27,21 +27,21 @@ public final class AtomSketch implements Serializable {
         String of(InputChunk chunk, int column, int row);
     }
 
-    private final StatisticsRequest probe;
-    private final Map<Integer, KeyHistogram> tallies = new HashMap<>();
+    private final StatisticsRequest request;
+    private final Map<Integer, KeyHistogram> histograms = new HashMap<>();
     private final Map<Integer, List<int[]>> fingerprints = new HashMap<>();
     private final Map<Integer, RowSample> samples = new TreeMap<>();
     private final Map<Integer, Long> statedRows = new HashMap<>();
     private final Map<Integer, Double> heapBytes = new HashMap<>();
-    private final Set<Integer> wildColumns = new HashSet<>();
+    private final Set<Integer> outOfRangeColumns = new HashSet<>();
     private final List<Integer> sampled;
 
-    public AtomSketch(JoinQuery query, StatisticsRequest probe) {
-        this.probe = probe;
-        probe.keys().forEach(column -> tallies.put(column, new KeyHistogram(probe.slots())));
-        probe.collected().forEach(column -> fingerprints.put(column, new ArrayList<>()));
+    public AtomSketch(JoinQuery query, StatisticsRequest request) {
+        this.request = request;
+        request.keys().forEach(column -> histograms.put(column, new KeyHistogram(request.slots())));
+        request.collected().forEach(column -> fingerprints.put(column, new ArrayList<>()));
         // Every atom of the source is costed from any sample, so it holds the columns of all.
-        long readers = query.readers(query.atom(probe.atom()).source());
+        long readers = query.readers(query.atom(request.atom()).source());
         var keys = Arrays.stream(JoinQuery.members(readers))
                 .boxed()
                 .flatMap(atom -> query.atom(atom).keys().stream().map(key -> key.column()));
@@ -52,7 +52,7 @@ public final class AtomSketch implements Serializable {
 
     /** Begins one of the source's {@code splits}; hand its chunks to the result, and then close that. */
     public SplitSketcher split(JoinQuery query, int split, int splits, KeyFormatter names) {
-        return new SplitSketcher(query, split, Math.max(16, probe.sampleSize() / splits + 1), names);
+        return new SplitSketcher(query, split, Math.max(16, request.sampleSize() / splits + 1), names);
     }
 
     public final class SplitSketcher {
@@ -65,17 +65,18 @@ public final class AtomSketch implements Serializable {
 
         private SplitSketcher(JoinQuery query, int split, int quota, KeyFormatter names) {
             this.split = split;
-            this.readers = query.readers(query.atom(probe.atom()).source());
-            this.doubtful =
-                    measures(query, probe.twins()).filter(Measure::mayBeWild).toList();
+            this.readers = query.readers(query.atom(request.atom()).source());
+            this.doubtful = measures(query, request.twins())
+                    .filter(Measure::mayBeOutOfRange)
+                    .toList();
             this.sample = new RowSample.Builder(sampled, quota, split);
             this.names = names;
         }
 
         public void add(InputChunk chunk) {
-            long[] live = chunk.live(probe.atom());
+            long[] live = chunk.live(request.atom());
             int count = RowSets.count(live);
-            for (int atom : JoinQuery.members(probe.twins())) {
+            for (int atom : JoinQuery.members(request.twins())) {
                 statedRows.merge(atom, chunk.statedRows(atom), Long::sum);
             }
             if (count == 0) {
@@ -83,8 +84,8 @@ public final class AtomSketch implements Serializable {
             }
             sample.add(chunk, live, readers);
             WordColumn[] columns = chunk.rows().columns();
-            tallies.forEach((column, tally) ->
-                    tally(tally, columns[column], live, count == chunk.rows().size()));
+            histograms.forEach((column, histogram) -> histogram(
+                    histogram, columns[column], live, count == chunk.rows().size()));
             fingerprints.forEach((column, all) -> all.add(distinctFingerprints(columns[column].words(), live)));
             for (int column = 0; column < columns.length; column++) {
                 if (columns[column] != null && columns[column].heap() != null) {
@@ -94,13 +95,13 @@ public final class AtomSketch implements Serializable {
             }
             for (Measure measure : doubtful) {
                 long[] words = columns[measure.column()].words();
-                if (RowSets.count(RowSets.keep(live, row -> measure.isWild(words[row]))) > 0) {
-                    wildColumns.add(measure.column());
+                if (RowSets.count(RowSets.keep(live, row -> measure.isOutOfRange(words[row]))) > 0) {
+                    outOfRangeColumns.add(measure.column());
                 }
             }
             if (!spotted) {
                 spotted = true;
-                tallies.forEach((column, tally) -> spot(tally, chunk, column, live));
+                histograms.forEach((column, histogram) -> spot(histogram, chunk, column, live));
             }
         }
 
@@ -108,17 +109,17 @@ public final class AtomSketch implements Serializable {
             samples.put(split, sample.build());
         }
 
-        private void tally(KeyHistogram tally, WordColumn column, long[] live, boolean whole) {
-            if (whole && live.length * 4 > probe.slots()) {
-                tally.add(column.remember(
-                        probe.slots(), () -> new KeyHistogram(probe.slots()).add(column.words(), live)));
+        private void histogram(KeyHistogram histogram, WordColumn column, long[] live, boolean whole) {
+            if (whole && live.length * 4 > request.slots()) {
+                histogram.add(column.remember(
+                        request.slots(), () -> new KeyHistogram(request.slots()).add(column.words(), live)));
             } else {
-                tally.add(column.words(), live);
+                histogram.add(column.words(), live);
             }
         }
 
         /** Names the keys that turn up more than once among a few rows. */
-        private void spot(KeyHistogram tally, InputChunk chunk, int column, long[] live) {
+        private void spot(KeyHistogram histogram, InputChunk chunk, int column, long[] live) {
             long[] keys = chunk.rows().words(column);
             Map<Long, Integer> times = new HashMap<>();
             int step = Math.max(1, live.length / SPOTTING_ROWS);
@@ -127,7 +128,7 @@ public final class AtomSketch implements Serializable {
                 for (int taken = 0; rest != 0 && taken * live.length < SPOTTING_ROWS; taken++, rest &= rest - 1) {
                     int row = at * 64 + Long.numberOfTrailingZeros(rest);
                     if (times.merge(keys[row], 1, Integer::sum) > 1) {
-                        tally.sight(keys[row], names.of(chunk, column, row), 1);
+                        histogram.sight(keys[row], names.of(chunk, column, row), 1);
                     }
                 }
             }
@@ -135,22 +136,22 @@ public final class AtomSketch implements Serializable {
     }
 
     public AtomSketch add(AtomSketch other) {
-        tallies.forEach((column, tally) -> tally.add(other.tallies.get(column)));
+        histograms.forEach((column, histogram) -> histogram.add(other.histograms.get(column)));
         fingerprints.forEach((column, all) -> all.addAll(other.fingerprints.get(column)));
         samples.putAll(other.samples);
         other.statedRows.forEach((atom, rows) -> statedRows.merge(atom, rows, Long::sum));
         other.heapBytes.forEach((column, bytes) -> heapBytes.merge(column, bytes, Double::sum));
-        wildColumns.addAll(other.wildColumns);
+        outOfRangeColumns.addAll(other.outOfRangeColumns);
         return this;
     }
 
-    /** What the planner is told about each of the probe's twins. */
+    /** What the planner is told about each of the request's twins. */
     Map<Integer, AtomStatistics> profiles(JoinQuery query) {
-        RowSample sample = RowSample.pool(sampled, samples.values(), probe.sampleSize());
+        RowSample sample = RowSample.pool(sampled, samples.values(), request.sampleSize());
         Map<Integer, AtomStatistics> profiles = new HashMap<>();
-        for (int atom : JoinQuery.members(probe.twins())) {
+        for (int atom : JoinQuery.members(request.twins())) {
             var keys = query.atom(atom).keys().stream()
-                    .map(key -> tallies.get(key.column()))
+                    .map(key -> histograms.get(key.column()))
                     .toList();
             double heap = query.atom(atom).columns().stream()
                     .mapToDouble(column -> heapBytes.getOrDefault(column, 0.0))
@@ -162,8 +163,8 @@ public final class AtomSketch implements Serializable {
         return profiles;
     }
 
-    boolean isWild(Measure measure) {
-        return JoinQuery.has(probe.twins(), measure.atom()) && wildColumns.contains(measure.column());
+    boolean isOutOfRange(Measure measure) {
+        return JoinQuery.has(request.twins(), measure.atom()) && outOfRangeColumns.contains(measure.column());
     }
 
     List<int[]> fingerprints(int column) {

@@ -7,23 +7,23 @@ import java.util.List;
  *
  * @param statedRows its rows under the query's own filters alone, which the textbook cube would ship
  * @param rowBytes unpacked
- * @param tallies one for each of its keys; none if only its size is known
+ * @param histograms one for each of its keys; none if only its size is known
  */
 public record AtomStatistics(
-        double rows, double statedRows, double rowBytes, List<KeyHistogram> tallies, RowSample sample) {
+        double rows, double statedRows, double rowBytes, List<KeyHistogram> histograms, RowSample sample) {
     public static AtomStatistics ofSize(double rows) {
         return new AtomStatistics(rows, rows, 0, List.of(), new RowSample(List.of(), new long[0], 0));
     }
 
     public double distinct(int position) {
-        return Math.max(1, Math.min(rows, tallies.get(position).distinct()));
+        return Math.max(1, Math.min(rows, histograms.get(position).distinct()));
     }
 
     AtomStatistics scaled(double fraction) {
-        return new AtomStatistics(rows * fraction, statedRows, rowBytes, tallies, sample);
+        return new AtomStatistics(rows * fraction, statedRows, rowBytes, histograms, sample);
     }
 
     AtomStatistics with(RowSample other) {
-        return new AtomStatistics(rows, statedRows, rowBytes, tallies, other);
+        return new AtomStatistics(rows, statedRows, rowBytes, histograms, other);
     }
 }

@@ -11,7 +11,7 @@ import java.util.Optional;
 /**
  * How one column's keys are spread: rows by slot, a slot being a small range of hashes, and about how many differ.
  *
- * <p>A heavy value shows as a heavy slot. Routing deals in slots alone, so values are needed only for their names.
+ * <p>A heavy value shows as a heavy slot. Routing works on slots alone, so values are needed only for their names.
  */
 public final class KeyHistogram implements Serializable {
     private static final long serialVersionUID = 1;
@@ -22,7 +22,7 @@ public final class KeyHistogram implements Serializable {
     /** HyperLogLog registers, fed from the hash that picks the slot. */
     private final byte[] registers = new byte[REGISTERS];
 
-    private final Map<Long, SampledKey> sightings = new HashMap<>();
+    private final Map<Long, SampledKey> sampledKeys = new HashMap<>();
 
     private record SampledKey(String name, long times) implements Serializable {}
 
@@ -52,7 +52,7 @@ public final class KeyHistogram implements Serializable {
 
     /** The commonest value that was seen in a slot. */
     public Optional<String> name(int slot) {
-        return sightings.entrySet().stream()
+        return sampledKeys.entrySet().stream()
                 .filter(entry -> slot(entry.getKey(), slots().length) == slot)
                 .map(Map.Entry::getValue)
                 .max(Comparator.comparingLong(SampledKey::times).thenComparing(SampledKey::name))
@@ -76,10 +76,10 @@ public final class KeyHistogram implements Serializable {
     }
 
     void sight(long key, String name, long times) {
-        sightings.merge(key, new SampledKey(name, times), (old, now) -> new SampledKey(name, old.times + times));
-        for (long least = 2; sightings.size() > MAX_SIGHTINGS; least *= 2) {
+        sampledKeys.merge(key, new SampledKey(name, times), (old, now) -> new SampledKey(name, old.times + times));
+        for (long least = 2; sampledKeys.size() > MAX_SIGHTINGS; least *= 2) {
             long rare = least;
-            sightings.values().removeIf(sighting -> sighting.times <= rare);
+            sampledKeys.values().removeIf(sighting -> sighting.times <= rare);
         }
     }
 
@@ -88,6 +88,6 @@ public final class KeyHistogram implements Serializable {
         for (int register = 0; register < REGISTERS; register++) {
             registers[register] = (byte) Math.max(registers[register], other.registers[register]);
         }
-        other.sightings.forEach((key, sighting) -> sight(key, sighting.name, sighting.times));
+        other.sampledKeys.forEach((key, sighting) -> sight(key, sighting.name, sighting.times));
     }
 }

@@ -9,8 +9,9 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * A forecast of how key filters would spread along the join graph: the atoms with few keys pass them to their
- * neighbours, which then have few keys to pass on. An atom is in one wave at most, which is its second pass.
+ * Plans predicate transfer (Yang et al., CIDR 2024), in which key filters spread along the join graph: the atoms with
+ * few keys pass them to their neighbours, which then have few keys to pass on. An atom is in one wave at most, which is
+ * its second pass.
  */
 final class PredicateTransfer {
     /** Keys are collected on the driver, so their number is bounded. */
@@ -24,7 +25,7 @@ final class PredicateTransfer {
     private final double mostKept;
     private final double[] kept;
     private final List<Long> waves = new ArrayList<>();
-    private final List<FilterEdge> links = new ArrayList<>();
+    private final List<FilterEdge> edges = new ArrayList<>();
 
     /** @param mostKept a filter that is expected to keep more than this fraction is not worth a pass */
     PredicateTransfer(JoinQuery query, List<AtomStatistics> profiles, double mostKept) {
@@ -35,9 +36,9 @@ final class PredicateTransfer {
         long done = seeds();
         for (long wave = done; wave != 0; done |= wave) {
             waves.add(wave);
-            List<FilterEdge> next = linksBetween(done, query.allAtoms() & ~done);
-            next.forEach(link -> kept[link.to] *= link.kept);
-            links.addAll(next);
+            List<FilterEdge> next = edgesBetween(done, query.allAtoms() & ~done);
+            next.forEach(edge -> kept[edge.to] *= edge.kept);
+            edges.addAll(next);
             wave = JoinQuery.setOf(next.stream().mapToInt(FilterEdge::to));
         }
     }
@@ -46,8 +47,8 @@ final class PredicateTransfer {
         return waves;
     }
 
-    List<FilterEdge> links() {
-        return links;
+    List<FilterEdge> edges() {
+        return edges;
     }
 
     List<AtomStatistics> forecast() {
@@ -58,17 +59,17 @@ final class PredicateTransfer {
 
     /** The atoms that can filter a neighbour, and that no atom with fewer rows can filter. */
     private long seeds() {
-        List<FilterEdge> all = linksBetween(query.allAtoms(), query.allAtoms());
+        List<FilterEdge> all = edgesBetween(query.allAtoms(), query.allAtoms());
         Comparator<Integer> smaller = Comparator.<Integer>comparingDouble(
                         atom -> profiles.get(atom).rows())
                 .thenComparing(Comparator.naturalOrder());
         long filtered = JoinQuery.setOf(all.stream()
-                .filter(link -> smaller.compare(link.from, link.to) < 0)
+                .filter(edge -> smaller.compare(edge.from, edge.to) < 0)
                 .mapToInt(FilterEdge::to));
         return JoinQuery.setOf(all.stream().mapToInt(FilterEdge::from)) & ~filtered;
     }
 
-    private List<FilterEdge> linksBetween(long donors, long takers) {
+    private List<FilterEdge> edgesBetween(long donors, long takers) {
         List<FilterEdge> found = new ArrayList<>();
         for (int to : JoinQuery.members(takers)) {
             for (Atom.Key key : query.atom(to).keys()) {
@@ -86,7 +87,7 @@ final class PredicateTransfer {
                     double keys = keys(from, variable);
                     return new FilterEdge(from, to, variable, keys, Math.min(1, keys / keys(to, variable)));
                 })
-                .filter(link -> link.kept <= mostKept)
+                .filter(edge -> edge.kept <= mostKept)
                 .min(Comparator.comparingDouble(FilterEdge::keys));
     }
 
@@ -95,8 +96,8 @@ final class PredicateTransfer {
         AtomStatistics profile = profiles.get(atom);
         double distinct = profile.distinct(query.atom(atom).position(variable));
         double left = distinct * (1 - Math.pow(1 - kept[atom], profile.rows() / distinct));
-        for (FilterEdge link : links) {
-            left = link.to == atom && link.variable == variable ? Math.min(left, link.keys) : left;
+        for (FilterEdge edge : edges) {
+            left = edge.to == atom && edge.variable == variable ? Math.min(left, edge.keys) : left;
         }
         return Math.max(1, left);
     }

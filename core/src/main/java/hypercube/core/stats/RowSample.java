@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * A bounded sample of an atom's keys and measures. It shows what tallies cannot: how far bands reach, which rows serve
- * several atoms, and heavy pairs. Every entry stands for the same number of rows.
+ * A bounded sample of an atom's keys and measures. It shows what histograms cannot: how far bands reach, which rows
+ * serve several atoms, and heavy pairs. Every entry stands for the same number of rows.
  *
  * @param words for each entry, the atoms that it serves and then its word in each of {@code columns}
  */

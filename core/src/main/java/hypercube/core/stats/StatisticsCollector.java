@@ -39,7 +39,7 @@ public final class StatisticsCollector {
         this.workers = workers;
         this.profiles = new AtomStatistics[query.size()];
         this.sketches = new AtomSketch[query.size()];
-        run(passes.twins().stream().map(twins -> probe(twins, List.of())).toList());
+        run(passes.twins().stream().map(twins -> request(twins, List.of())).toList());
         this.bounds = ImpliedBounds.closure(
                 query.bounds().stream().filter(this::isTame).toList());
         this.unpruned = profiles();
@@ -81,58 +81,61 @@ public final class StatisticsCollector {
         return passes.bytesReceived() + filterBytes();
     }
 
-    /** @param shuffledBytes what the best plan for given profiles would ship */
+    /** @param shuffledBytes what the best plan for given statistics would ship */
     public void prune(ToDoubleFunction<List<AtomStatistics>> shuffledBytes) {
-        var cascade = new PredicateTransfer(query, unpruned, MOST_KEPT);
-        if (isEmpty() || cascade.links().isEmpty()) {
+        var transfer = new PredicateTransfer(query, unpruned, MOST_KEPT);
+        if (isEmpty() || transfer.edges().isEmpty()) {
             return;
         }
-        List<AtomStatistics> forecast = cascade.forecast();
+        List<AtomStatistics> forecast = transfer.forecast();
         double saved = shuffledBytes.applyAsDouble(unpruned) - shuffledBytes.applyAsDouble(forecast);
         double dropped = IntStream.range(0, query.size())
                 .mapToDouble(
                         atom -> unpruned.get(atom).rows() - forecast.get(atom).rows())
                 .sum();
-        double cost = cascade.waves().stream().mapToInt(Long::bitCount).sum() * sketchBytesPerAtom
-                + cascade.links().stream().mapToDouble(this::cost).sum();
+        double cost = transfer.waves().stream().mapToInt(Long::bitCount).sum() * sketchBytesPerAtom
+                + transfer.edges().stream().mapToDouble(this::cost).sum();
         if (saved > MARGIN * cost) {
             follow(
-                    cascade,
-                    link -> link.kept() <= MOST_KEPT_WHEN_MEASURED
-                            && (1 - link.kept()) * unpruned.get(link.to()).rows() * saved / dropped > cost(link));
+                    transfer,
+                    edge -> edge.kept() <= MOST_KEPT_WHEN_MEASURED
+                            && (1 - edge.kept()) * unpruned.get(edge.to()).rows() * saved / dropped > cost(edge));
         }
     }
 
     /** Prunes whatever it costs, for tests. */
     public void pruneEagerly() {
-        follow(new PredicateTransfer(query, unpruned, 1), link -> true);
+        follow(new PredicateTransfer(query, unpruned, 1), edge -> true);
     }
 
-    /** Each filter is tried on its taker's sample before it is sent, so a wrong forecast stops the cascade. */
-    private void follow(PredicateTransfer cascade, Predicate<PredicateTransfer.FilterEdge> pays) {
+    /**
+     * Each filter is tried on the sample of the atom that it would filter before it is sent, so a wrong forecast stops
+     * the transfer.
+     */
+    private void follow(PredicateTransfer transfer, Predicate<PredicateTransfer.FilterEdge> pays) {
         long reached = 0;
-        for (long wave : cascade.waves()) {
-            List<StatisticsRequest> probes = new ArrayList<>();
+        for (long wave : transfer.waves()) {
+            List<StatisticsRequest> requests = new ArrayList<>();
             for (int atom : JoinQuery.members(isEmpty() ? 0 : wave)) {
                 boolean wanted = reached == 0;
-                for (PredicateTransfer.FilterEdge link : cascade.links()) {
-                    wanted |= link.to() == atom && JoinQuery.has(reached, link.from()) && send(link, pays);
+                for (PredicateTransfer.FilterEdge edge : transfer.edges()) {
+                    wanted |= edge.to() == atom && JoinQuery.has(reached, edge.from()) && send(edge, pays);
                 }
                 if (wanted) {
-                    var given = cascade.links().stream()
-                            .filter(link -> link.from() == atom)
-                            .map(link -> query.atom(atom).column(link.variable()));
-                    probes.add(probe(1L << atom, given.distinct().toList()));
+                    var given = transfer.edges().stream()
+                            .filter(edge -> edge.from() == atom)
+                            .map(edge -> query.atom(atom).column(edge.variable()));
+                    requests.add(request(1L << atom, given.distinct().toList()));
                 }
             }
-            run(probes);
-            reached |= JoinQuery.setOf(probes.stream().mapToInt(StatisticsRequest::atom));
+            run(requests);
+            reached |= JoinQuery.setOf(requests.stream().mapToInt(StatisticsRequest::atom));
         }
-        sent.forEach((link, filter) -> {
-            Atom taker = query.atom(link.to());
+        sent.forEach((edge, filter) -> {
+            Atom taker = query.atom(edge.to());
             for (int atom : JoinQuery.members(query.readers(taker.source()))) {
                 RowSample sample = profiles[atom].sample();
-                profiles[atom] = profiles[atom].with(sample.without(link.to(), taker.column(link.variable()), filter));
+                profiles[atom] = profiles[atom].with(sample.without(edge.to(), taker.column(edge.variable()), filter));
             }
         });
     }
@@ -147,22 +150,22 @@ public final class StatisticsCollector {
         int column = query.atom(forecast.to()).column(variable);
         long[] tried = profiles[forecast.to()].sample().column(column);
         double kept = (double) Arrays.stream(tried).filter(filter::mayHold).count() / tried.length;
-        var link = new PredicateTransfer.FilterEdge(forecast.from(), forecast.to(), variable, keys, kept);
-        if (!pays.test(link)) {
+        var edge = new PredicateTransfer.FilterEdge(forecast.from(), forecast.to(), variable, keys, kept);
+        if (!pays.test(edge)) {
             return false;
         }
-        passes.restrict(link.to(), column, filter);
-        sent.put(link, filter);
+        passes.restrict(edge.to(), column, filter);
+        sent.put(edge, filter);
         return true;
     }
 
     /** The keys travel to the driver, and the filter to every worker. */
-    private double cost(PredicateTransfer.FilterEdge link) {
-        long words = KeyFilter.wordsFor(link.keys(), unpruned.get(link.to()).rows());
-        return Integer.BYTES * link.keys() + (double) Long.BYTES * words * workers;
+    private double cost(PredicateTransfer.FilterEdge edge) {
+        long words = KeyFilter.wordsFor(edge.keys(), unpruned.get(edge.to()).rows());
+        return Integer.BYTES * edge.keys() + (double) Long.BYTES * words * workers;
     }
 
-    private StatisticsRequest probe(long twins, List<Integer> collected) {
+    private StatisticsRequest request(long twins, List<Integer> collected) {
         var keys = Arrays.stream(JoinQuery.members(twins))
                 .boxed()
                 .flatMap(atom -> query.atom(atom).keys().stream().map(Atom.Key::column))
@@ -173,21 +176,21 @@ public final class StatisticsCollector {
         return new StatisticsRequest(twins, keys, collected, slots, sampleSize);
     }
 
-    private void run(List<StatisticsRequest> probes) {
-        if (probes.isEmpty()) {
+    private void run(List<StatisticsRequest> requests) {
+        if (requests.isEmpty()) {
             return;
         }
-        for (AtomSketch sketch : passes.run(probes)) {
+        for (AtomSketch sketch : passes.run(requests)) {
             sketch.profiles(query).forEach((atom, profile) -> {
                 profiles[atom] = profile;
                 sketches[atom] = sketch;
             });
         }
-        passCount += probes.size();
+        passCount += requests.size();
     }
 
     private boolean isTame(InequalityBound bound) {
-        return !sketches[bound.low().atom()].isWild(bound.low())
-                && !sketches[bound.high().atom()].isWild(bound.high());
+        return !sketches[bound.low().atom()].isOutOfRange(bound.low())
+                && !sketches[bound.high().atom()].isOutOfRange(bound.high());
     }
 }

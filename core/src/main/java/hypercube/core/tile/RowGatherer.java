@@ -106,7 +106,7 @@ public final class RowGatherer {
         size += count;
     }
 
-    /** Of the rows that it has taken. */
+    /** How many rows it has taken. */
     public int size() {
         return size;
     }
@@ -119,7 +119,7 @@ public final class RowGatherer {
         return bytes;
     }
 
-    /** Ends its use. */
+    /** The rows that it has taken. The gatherer must not be used afterwards. */
     public ColumnarRows rows() {
         var built = new WordColumn[Arrays.stream(columns).max().orElse(-1) + 1];
         for (int place = 0; place < columns.length; place++) {

@@ -111,7 +111,7 @@ public final class TileBlockReader {
         return heapAt;
     }
 
-    /** A right checksum shows only that a block is as it was sealed, and not that it was read as it was meant. */
+    /** A right checksum shows only that a block is as it was written, and not that it was read as it was meant. */
     private void confirm(long[] weights, int heapBytes) {
         long weight = weights == null
                 ? rows

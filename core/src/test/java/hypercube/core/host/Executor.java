@@ -39,12 +39,12 @@ public final class Executor implements LocalJoin.Host, MemoryBudget {
     }
 
     public void run(Cell cell, List<Slice> slices) throws InterruptedException {
-        var cargo = TileSchema.byAtom(plan.query(), plan.grid().routing());
-        try (var holding = new TileBuffer(FetchManifest.of(cell, mapped.totals()), cargo, this, this::spill)) {
-            fetch(holding);
+        var schemas = TileSchema.byAtom(plan.query(), plan.grid().routing());
+        try (var buffer = new TileBuffer(FetchManifest.of(cell, mapped.totals()), schemas, this, this::spill)) {
+            fetch(buffer);
             Problem.Tuple tuple = tuple(join.cursors());
             for (Slice slice : slices) {
-                try (var run = new SliceRunner(holding, slice, join, 1)) {
+                try (var run = new SliceRunner(buffer, slice, join, 1)) {
                     while (run.next()) {
                         answer.merge(problem.digest(tuple), join.count(), Long::sum);
                     }
@@ -96,16 +96,16 @@ public final class Executor implements LocalJoin.Host, MemoryBudget {
         return memoryBytes - reservedBytes;
     }
 
-    private void fetch(TileBuffer holding) {
-        for (FetchManifest.TileRange run : holding.manifest().runs()) {
+    private void fetch(TileBuffer buffer) {
+        for (FetchManifest.TileRange run : buffer.manifest().runs()) {
             for (byte[][] segment : mapped.segments()) {
                 for (int tile = run.from(); tile < run.to(); tile++) {
-                    holding.add(segment[tile].length == 0 ? List.of() : holding.receive(segment[tile]));
+                    buffer.add(segment[tile].length == 0 ? List.of() : buffer.receive(segment[tile]));
                 }
             }
         }
-        holding.consolidate();
-        holding.verify();
+        buffer.consolidate();
+        buffer.verify();
     }
 
     private Path spill() {

@@ -58,8 +58,8 @@ public final class Splits implements InputScanner {
     }
 
     @Override
-    public List<AtomSketch> run(List<StatisticsRequest> probes) {
-        return probes.stream().map(this::sketch).toList();
+    public List<AtomSketch> run(List<StatisticsRequest> requests) {
+        return requests.stream().map(this::sketch).toList();
     }
 
     @Override
@@ -105,11 +105,11 @@ public final class Splits implements InputScanner {
         return tiles;
     }
 
-    private AtomSketch sketch(StatisticsRequest probe) {
-        int source = query.atom(probe.atom()).source();
+    private AtomSketch sketch(StatisticsRequest request) {
+        int source = query.atom(request.atom()).source();
         List<AtomSketch> sketches = new ArrayList<>();
         for (int split = 0; split < count; split++) {
-            sketches.add(new AtomSketch(query, probe));
+            sketches.add(new AtomSketch(query, request));
             AtomSketch.SplitSketcher open = sketches.get(split)
                     .split(
                             query,

@@ -111,18 +111,18 @@ class TrieIndexTest {
 
     private static void checkRun(ColumnarRows rows, TrieIndex index, long key, int from, int to) {
         for (int start = from, end = from; start < to; start = end) {
-            while (end < to && index.lanes[1][end] == index.lanes[1][start]) {
+            while (end < to && index.indexColumns[1][end] == index.indexColumns[1][start]) {
                 end++;
             }
-            assertTrue(end == to || index.lanes[1][start] < index.lanes[1][end]);
+            assertTrue(end == to || index.indexColumns[1][start] < index.indexColumns[1][end]);
             for (int at = start; at < end; at++) {
                 int row = index.rows[at];
                 assertEquals(key, rows.words(0)[row]);
-                assertEquals(WordHash.index(rows.words(1)[row]), index.lanes[1][at]);
-                assertEquals(rows.words(2)[row], TrieIndex.value(index.lanes[2][at]));
+                assertEquals(WordHash.index(rows.words(1)[row]), index.indexColumns[1][at]);
+                assertEquals(rows.words(2)[row], TrieIndex.value(index.indexColumns[2][at]));
                 assertTrue(at == start
                         || end - start <= TrieIndex.SHORT_RUN
-                        || index.lanes[2][at - 1] <= index.lanes[2][at]);
+                        || index.indexColumns[2][at - 1] <= index.indexColumns[2][at]);
             }
         }
     }

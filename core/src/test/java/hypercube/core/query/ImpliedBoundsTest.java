@@ -53,9 +53,9 @@ class ImpliedBoundsTest {
     void valuesThatArithmeticCannotBeTrustedWithAreWild() {
         var amount = new Measure("amount", 0, 0, true, false);
         for (double value : new double[] {Double.NaN, Double.POSITIVE_INFINITY, -1e300}) {
-            assertTrue(amount.isWild(Double.doubleToLongBits(value)));
+            assertTrue(amount.isOutOfRange(Double.doubleToLongBits(value)));
         }
-        assertTrue(new Measure("divisor", 0, 0, false, true).isWild(0));
+        assertTrue(new Measure("divisor", 0, 0, false, true).isOutOfRange(0));
     }
 
     @Provide

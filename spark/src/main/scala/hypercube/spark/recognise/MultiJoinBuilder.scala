@@ -73,7 +73,7 @@ final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribu
 
   /** Carries each atom's limits over to the others: `t8 >= 0.95^7 * t1` and `t1 >= 10000` filter `t8`. */
   private def derive(bounds: Seq[InequalityBound]): Unit = {
-    val certain = bounds.filterNot(bound => bound.low.mayBeWild || bound.high.mayBeWild).asJava
+    val certain = bounds.filterNot(bound => bound.low.mayBeOutOfRange || bound.high.mayBeOutOfRange).asJava
     val stated = ImpliedBounds.measures(certain).asScala.map(m => m -> source(m.atom).limits(m.atom, m.column)).toMap
     val carried = ImpliedBounds.closure(certain).asScala.toSeq.flatMap { bound =>
       val (least, most) = (stated(bound.low).low, stated(bound.high).high)
