@@ -15,7 +15,7 @@ final class ClassArchiveTrainingRun {
         try {
             SessionFactory.call(SessionFactory.remote(NOBODY), "SELECT :one", Map.of("one", 1));
         } catch (Exception unanswered) {
-            // Asking was the point.
+            // The call was made only to load its classes, so its failure does not matter.
         }
         System.exit(exitCode);
     }

@@ -86,7 +86,7 @@ final class ClusterCommand {
             } else if (config == null && !wait) {
                 show(local(home).status(), console);
             } else {
-                var cluster = new ClusterAdmin(config == null ? local(home).layout() : ClusterFile.read(config));
+                var cluster = new ClusterAdmin(config == null ? local(home).spec() : ClusterFile.read(config));
                 show(wait ? cluster.await(console::note) : cluster.status(), console);
             }
         }
@@ -112,7 +112,7 @@ final class ClusterCommand {
         @Override
         void run(Console console) throws Exception {
             var cluster = local(home);
-            cluster.stop(cluster.layout().machine(machine));
+            cluster.stop(cluster.spec().machine(machine));
             console.result(Map.of("stopped", machine), machine + " is down.");
         }
     }
@@ -125,7 +125,7 @@ final class ClusterCommand {
         @Override
         void run(Console console) throws Exception {
             var cluster = local(home);
-            cluster.start(cluster.layout().machine(machine));
+            cluster.start(cluster.spec().machine(machine));
             console.result(Map.of("started", machine), machine + " is starting.");
         }
     }

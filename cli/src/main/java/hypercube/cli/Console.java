@@ -6,7 +6,7 @@ import hypercube.gateway.Json;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Where a command speaks. Its result goes to standard output, once; all else goes to standard error. */
+/** A command's output. Its result goes to standard output, once; all else goes to standard error. */
 final class Console {
     enum Style {
         TEXT,

@@ -63,7 +63,7 @@ final class QueryCommand extends ClientCommand {
         }
         options.applyTo(gateways);
         for (int run = 1; run < repeat; run++) {
-            var report = out == null ? preview(sql, gateways, watcher).report() : rehearse(sql, gateways, watcher);
+            var report = out == null ? preview(sql, gateways, watcher).report() : runAndDiscard(sql, gateways, watcher);
             if (run == 1 && report.hasNonNull("version")) {
                 gateways.readVersion(report.get("version").asLong());
             }
@@ -91,7 +91,7 @@ final class QueryCommand extends ClientCommand {
     }
 
     /** A run whose result is written like the last one's, and then thrown away. */
-    private ObjectNode rehearse(String sql, FailoverSession gateways, ProgressWatcher watcher) {
+    private ObjectNode runAndDiscard(String sql, FailoverSession gateways, ProgressWatcher watcher) {
         return gateways.withFailover(gateway -> {
             var run = QueryRequest.of(sql).announced();
             var stopwatch = stopwatch();

@@ -30,9 +30,9 @@ final class ShellCommand extends ClientCommand {
         var results = new ArrayList<ResultTable>();
         ShellInterpreter.ResultListener output =
                 json && !interactive ? (table, text) -> results.add(table) : (table, text) -> System.out.print(text);
-        var conversation = new ShellInterpreter(
+        var interpreter = new ShellInterpreter(
                 gateways, watcher, console.progress(), json ? ResultTable.OutputFormat.JSON : format, output);
-        var shell = new Shell(conversation, gateways, console.progress());
+        var shell = new Shell(interpreter, gateways, console.progress());
         if (interactive) {
             shell.talk();
             return;

@@ -19,23 +19,23 @@ public final class ClusterAdmin {
     private static final Duration LONGEST_MENDING = Duration.ofMinutes(2);
     private static final Duration BETWEEN_NOTES = Duration.ofSeconds(10);
 
-    private final ClusterSpec layout;
-    private final NodeStatusClient peers;
+    private final ClusterSpec spec;
+    private final NodeStatusClient statusClient;
     private final Runnable whileWaiting;
 
-    public ClusterAdmin(ClusterSpec layout) {
-        this(layout, () -> {});
+    public ClusterAdmin(ClusterSpec spec) {
+        this(spec, () -> {});
     }
 
     /** @param whileWaiting is run again and again during any wait for the nodes, and may throw to end that wait */
-    public ClusterAdmin(ClusterSpec layout, Runnable whileWaiting) {
-        this.layout = layout;
+    public ClusterAdmin(ClusterSpec spec, Runnable whileWaiting) {
+        this.spec = spec;
         this.whileWaiting = whileWaiting;
-        this.peers = new NodeStatusClient(layout);
+        this.statusClient = new NodeStatusClient(spec);
     }
 
     public ClusterStatus status() {
-        return new ClusterStatus(layout, peers.reports(layout.machines()));
+        return new ClusterStatus(spec, statusClient.reports(spec.machines()));
     }
 
     /**
@@ -44,17 +44,18 @@ public final class ClusterAdmin {
      */
     public boolean format() throws InterruptedException {
         List<Machine> founders = Stream.concat(
-                        layout.with(DaemonRole.JOURNAL).stream(), layout.with(DaemonRole.NAMENODE).stream())
+                        spec.with(DaemonRole.JOURNAL).stream(), spec.with(DaemonRole.NAMENODE).stream())
                 .distinct()
                 .toList();
-        var deadline = Instant.now().plus(layout.patience().multipliedBy(6));
+        var deadline = Instant.now().plus(spec.patience().multipliedBy(6));
         while (true) {
             whileWaiting.run();
-            var reports = peers.reports(founders);
+            var reports = statusClient.reports(founders);
             if (reports.values().stream().anyMatch(report -> report.formatted())) {
                 return false;
             }
-            if (reports.size() == founders.size() && peers.found(founders).equals(founders)) {
+            if (reports.size() == founders.size()
+                    && statusClient.found(founders).equals(founders)) {
                 return true;
             }
             if (Instant.now().isAfter(deadline)) {
@@ -63,7 +64,7 @@ public final class ClusterAdmin {
                         "formatting needs the nodes of %s, but only %s answered. Are they running, with the same secrets?"
                                 .formatted(founders, reports.keySet()));
             }
-            Thread.sleep(layout.pulse().toMillis());
+            Thread.sleep(spec.pollInterval().toMillis());
         }
     }
 
@@ -75,7 +76,7 @@ public final class ClusterAdmin {
         var deadline = Instant.now().plus(LONGEST_START);
         var nextNote = Instant.now().plus(BETWEEN_NOTES);
         var status = status();
-        for (boolean wasReady = false; ; Thread.sleep(2 * layout.pulse().toMillis())) {
+        for (boolean wasReady = false; ; Thread.sleep(2 * spec.pollInterval().toMillis())) {
             whileWaiting.run();
             var earlier = status;
             status = status();

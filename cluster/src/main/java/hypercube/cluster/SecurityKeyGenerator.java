@@ -19,15 +19,15 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Makes whichever of a secure cluster's keys are missing, so that a site may bring its own certificate. */
+/** Makes whichever of a secure cluster's keys are missing, so that an operator may bring its own certificate. */
 public final class SecurityKeyGenerator {
     private static final String ALIAS = "gateway";
 
     private SecurityKeyGenerator() {}
 
-    public static SecretsFolder make(ClusterSpec layout)
+    public static SecretsFolder make(ClusterSpec spec)
             throws IOException, InterruptedException, GeneralSecurityException {
-        var secrets = layout.secrets()
+        var secrets = spec.secrets()
                 .orElseThrow(() -> ClusterUsageException.of("a cluster with 'secure = false' has no keys"));
         Files.createDirectories(
                 secrets.folder(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
@@ -39,15 +39,15 @@ public final class SecurityKeyGenerator {
         Files.deleteIfExists(secrets.webPassword());
         writePrivately(secrets.webPassword(), secrets.password("web") + "\n");
         if (!Files.exists(secrets.certificate())) {
-            certify(layout, secrets);
+            certify(spec, secrets);
         }
         return secrets;
     }
 
     /** One self-signed certificate that names every gateway. */
-    private static void certify(ClusterSpec layout, SecretsFolder secrets)
+    private static void certify(ClusterSpec spec, SecretsFolder secrets)
             throws IOException, InterruptedException, GeneralSecurityException {
-        var names = layout.with(DaemonRole.GATEWAY).stream()
+        var names = spec.with(DaemonRole.GATEWAY).stream()
                 .map(Machine::address)
                 .map(address -> (address.matches("[\\d.]+") ? "ip:" : "dns:") + address)
                 .collect(Collectors.joining(","));

@@ -9,7 +9,7 @@ public final class GatewayExitCode {
 
     public static final int STALLED = 70;
 
-    /** The JVM's own, with {@code -XX:+ExitOnOutOfMemoryError}. */
+    /** The JVM's own exit code under {@code -XX:+ExitOnOutOfMemoryError}. */
     private static final int OUT_OF_MEMORY = 3;
 
     /** The JVM aborts after a fatal error. */
@@ -19,7 +19,7 @@ public final class GatewayExitCode {
 
     private GatewayExitCode() {}
 
-    /** What a gateway did that ended by its own fault. Empty if it was ended from outside. */
+    /** Describes the crash that this exit code stands for. Empty if the gateway was ended from outside. */
     public static Optional<String> crash(int code) {
         return switch (code) {
             case STOPPED, SIGHUP, SIGINT, SIGKILL, SIGTERM -> Optional.empty();

@@ -33,7 +33,7 @@ public final class GatewayFiles {
         return scheme == null || scheme.equals("file") ? LOCAL : LocationParser.fileSystemOf(path, HADOOP);
     }
 
-    /** Whether file systems take each of the path's names, with room for what our drafts add to one. */
+    /** Whether file systems take each of the path's names, with room for what our staging folders add to one. */
     public static boolean canName(String path) {
         return path.chars().noneMatch(Character::isISOControl)
                 && Stream.of(path.split("/"))
@@ -74,7 +74,10 @@ public final class GatewayFiles {
         }
     }
 
-    /** Hadoop's own writes checksum files, forks {@code chmod} for each file, and copies where a rename fails. */
+    /**
+     * Hadoop's own local file system writes checksum files, forks {@code chmod} for each file, and copies where a
+     * rename fails.
+     */
     private static final class PlainLocalFileSystem extends RawLocalFileSystem {
         PlainLocalFileSystem() {
             try {

@@ -47,7 +47,7 @@ private object ExplainCube extends SparkStrategy {
         new JoinProgress(block.round)).dryRun()
     }
 
-  /** Surveys the blocks whose inputs can be read where they lie, and names the others. */
+  /** Estimates the blocks whose inputs can be read where they lie, and names the others. */
   def estimate(session: classic.SparkSession, optimised: LogicalPlan): QueryEstimate = {
     val blocks = Seq.newBuilder[JoinEstimate]
     val fallbacks, leftOut = Seq.newBuilder[String]

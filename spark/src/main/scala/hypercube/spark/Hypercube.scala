@@ -16,7 +16,7 @@ import org.apache.spark.sql.{Dataset, SparkSession}
 /** What a program beside the driver can ask of the engine. */
 object Hypercube {
 
-  /** Surveys and plans the query's blocks. No row moves. */
+  /** Collects statistics for the query's blocks, and plans them. No row moves. */
   def explain(query: Dataset[_]): QueryEstimate = QueryStatsRegistry.aside(query.sparkSession) {
     ExplainCube.estimate(query.queryExecution.sparkSession, query.queryExecution.optimizedPlan)
   }

@@ -13,7 +13,10 @@ import org.apache.spark.sql.execution.{SQLExecution, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, ShuffleQueryStageExec}
 import org.apache.spark.sql.hypercube.SparkSchedulerState
 
-/** Finds the watch of the query that a thread works for. Spark hands local properties on to the threads that it starts. */
+/**
+ * Finds the [[QueryStats]] of the query that a thread works for. Spark hands local properties on to the threads that it
+ * starts.
+ */
 private object QueryStatsRegistry {
   private val Property = "hypercube.watch"
   private val Remembered = 16
@@ -33,7 +36,7 @@ private object QueryStatsRegistry {
     watch
   }
 
-  /** A query that nobody watches gets a watch all the same, for its report. None if the thread runs no query. */
+  /** A query that nobody watches gets its stats all the same, for its report. None if the thread runs no query. */
   def current(session: SparkSession): Option[QueryStats] = {
     def property(name: String) = Option(session.sparkContext.getLocalProperty(name))
     property(Property)

@@ -32,10 +32,10 @@ import java.util.TreeMap;
 import org.apache.spark.sql.SparkSession;
 
 /**
- * The way of a load: check the input, write and sync its files, then publish them on top of the latest version. A load
- * that loses the race for a number keeps its files and builds on the winner.
+ * Runs a load: it checks the input, writes and syncs the files, and then publishes them on top of the latest version. A
+ * load that loses the race for a number keeps its files and builds on the winner.
  */
-record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins holds, SnapshotMetadata snapshots) {
+record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins pins, SnapshotMetadata snapshots) {
     private static final int MOST_RACES_LOST = 1000;
 
     /** What makes values come back exactly, whatever the caller's session says. */
@@ -60,13 +60,15 @@ record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins
         SETTINGS.forEach(spark.conf()::set);
         try {
             Map<String, LoadInput> inputs = read(spark, load);
-            try (LoadTransaction draft = new LoadTransaction(disk, history, leases)) {
+            try (LoadTransaction transaction = new LoadTransaction(disk, history, leases)) {
                 Map<String, SnapshotContents> written = new TreeMap<>();
                 for (var input : inputs.entrySet()) {
                     LoadInput rows = input.getValue();
-                    written.put(input.getKey(), DataFileWriter.write(rows.rows(), rows.bytes(), disk, draft.folder()));
+                    written.put(
+                            input.getKey(),
+                            DataFileWriter.write(rows.rows(), rows.bytes(), disk, transaction.folder()));
                 }
-                return publish(load, written, draft);
+                return publish(load, written, transaction);
             }
         } catch (Exception failure) { // Spark throws checked exceptions undeclared.
             Optional<CodedException> coded = CodedException.in(failure).or(() -> ReadErrorClassifier.in(failure));
@@ -81,7 +83,7 @@ record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins
         Map<String, List<String>> paths = load.sources().stream()
                 .collect(groupingBy(LoadSpec.Source::table, mapping(LoadSpec.Source::path, toList())));
         Map<String, LoadInput> inputs = new TreeMap<>();
-        try (VersionPin latest = holds.holdLatest().orElse(null)) {
+        try (VersionPin latest = pins.pinLatest().orElse(null)) {
             for (String table : paths.keySet()) {
                 Optional<Snapshot> old = appendedTo(load, table, latest);
                 Optional<InputSchema> columns =
@@ -92,11 +94,11 @@ record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins
         return inputs;
     }
 
-    private LoadVersion publish(LoadSpec load, Map<String, SnapshotContents> written, LoadTransaction draft)
+    private LoadVersion publish(LoadSpec load, Map<String, SnapshotContents> written, LoadTransaction transaction)
             throws IOException {
         Map<Change, Snapshot> built = new HashMap<>();
         for (int lost = 0; lost < MOST_RACES_LOST; lost++) {
-            try (VersionPin base = holds.holdLatest().orElse(null)) {
+            try (VersionPin base = pins.pinLatest().orElse(null)) {
                 Optional<LoadVersion> repeated = repeated(load);
                 if (repeated.isPresent()) {
                     return repeated.get();
@@ -106,14 +108,14 @@ record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins
                 for (String table : written.keySet()) {
                     Change change = new Change(table, appendedTo(load, table, base));
                     if (!built.containsKey(change)) {
-                        built.put(change, snapshots.write(draft.folder(), apply(change, written.get(table))));
+                        built.put(change, snapshots.write(transaction.folder(), apply(change, written.get(table))));
                     }
                     tables.put(table, built.get(change));
                 }
                 long number = base == null ? 1 : base.version().number() + 1;
                 Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-                LoadVersion version = new LoadVersion(number, draft.id(), now, load.key(), tables);
-                if (draft.publish(version)) {
+                LoadVersion version = new LoadVersion(number, transaction.id(), now, load.key(), tables);
+                if (transaction.publish(version)) {
                     return version;
                 }
             }
@@ -142,7 +144,7 @@ record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins
     /** @param base null before the first version */
     private static Optional<Snapshot> appendedTo(LoadSpec load, String table, VersionPin base) {
         return Optional.ofNullable(base)
-                .filter(hold -> load.mode() == LoadSpec.Mode.APPEND)
-                .map(hold -> hold.version().tables().get(table));
+                .filter(pin -> load.mode() == LoadSpec.Mode.APPEND)
+                .map(pin -> pin.version().tables().get(table));
     }
 }

@@ -18,12 +18,12 @@ import java.util.List;
 import java.util.Set;
 
 /** Deletes the files that no version needs. It is safe beside loads, queries and other collectors. */
-record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins holds, SnapshotMetadata snapshots) {
+record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins pins, SnapshotMetadata snapshots) {
     /** Returns how many files it deleted. */
     long collect() throws IOException {
-        // The order is the proof. A load whose folder is listed and whose draft is then closed has published already,
-        // or
-        // never will. Any later version is made of the files of the latest one seen here, and of loads left alone here.
+        // The order is the proof. A load whose folder is listed and whose transaction is then closed has published
+        // already, or never will. Any later version is made of the files of the latest one seen here, and of loads left
+        // alone here.
         List<StoreDisk.Entry> loads = disk.list(LoadTransaction.DATA);
         disk.catchUp(LoadTransaction.DATA);
         Set<String> open = LoadTransaction.open(disk);
@@ -42,7 +42,7 @@ record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins h
         Set<Snapshot> seen = new HashSet<>();
         Set<String> files = new HashSet<>();
         Deque<LoadVersion> versions = new ArrayDeque<>(history.readable());
-        versions.addAll(holds.held());
+        versions.addAll(pins.held());
         while (!versions.isEmpty()) {
             LoadVersion version = versions.remove();
             try {

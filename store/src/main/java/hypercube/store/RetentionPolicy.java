@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
-/** The rule for expiry: a version stays while it is among the last few, or young, or held. */
+/** The rule for expiry: a version stays while it is among the last few, or young, or pinned. */
 public record RetentionPolicy(int keepLast, Duration keepYoungerThan) {
     public RetentionPolicy {
         if (keepLast < 1 || keepYoungerThan.isNegative()) {

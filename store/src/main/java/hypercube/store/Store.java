@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * store at once. Failures are {@link CodedException}s.
  */
 public final class Store {
-    /** The Hadoop setting for how long a dead process's holds and half-done loads are respected. */
+    /** The Hadoop setting for how long a dead process's pins and half-done loads are respected. */
     public static final String LEASE_SECONDS = "hypercube.lease.seconds";
 
     private static final Logger LOG = LoggerFactory.getLogger(Store.class);
@@ -42,7 +42,7 @@ public final class Store {
     private final StoreDisk disk;
     private final VersionHistory history;
     private final Leases leases;
-    private final VersionPins holds;
+    private final VersionPins pins;
     private final SnapshotMetadata snapshots;
     private final OrphanFileCollector collector;
 
@@ -50,9 +50,9 @@ public final class Store {
         this.disk = disk;
         this.history = new VersionHistory(disk);
         this.leases = new Leases(disk, leaseTerm);
-        this.holds = new VersionPins(history, leases);
+        this.pins = new VersionPins(history, leases);
         this.snapshots = new SnapshotMetadata(disk);
-        this.collector = new OrphanFileCollector(disk, history, holds, snapshots);
+        this.collector = new OrphanFileCollector(disk, history, pins, snapshots);
     }
 
     /** The store at a path or URL. A process has one for each, so that all of its sessions share the caches. */
@@ -73,7 +73,7 @@ public final class Store {
             if (LoadTransaction.fenceDead(disk, leases)) {
                 collectIfPossible();
             }
-            return new Loader(disk, history, leases, holds, snapshots).load(spark, load);
+            return new Loader(disk, history, leases, pins, snapshots).load(spark, load);
         });
     }
 
@@ -96,37 +96,37 @@ public final class Store {
         return onDisk(history::latestVersion);
     }
 
-    public VersionPin hold(long version) {
-        return onDisk(() -> holds.hold(version));
+    public VersionPin pin(long version) {
+        return onDisk(() -> pins.pin(version));
     }
 
     /** Empty before the first load. */
-    public Optional<VersionPin> holdLatest() {
-        return onDisk(holds::holdLatest);
+    public Optional<VersionPin> pinLatest() {
+        return onDisk(pins::pinLatest);
     }
 
-    /** Holds a version for a time from now, beyond the life of this process, unless its name is released first. */
+    /** Pins a version for a time from now, beyond the life of this process, unless its name is released first. */
     public void keep(long version, String name, Duration length) {
         onDisk(() -> {
-            holds.keep(version, holderNamed(name), length);
+            pins.keep(version, holderNamed(name), length);
             return null;
         });
     }
 
     public void release(String name) {
         onDisk(() -> {
-            holds.release(holderNamed(name));
+            pins.release(holderNamed(name));
             return null;
         });
     }
 
-    /** Expires the versions that are due and not held; deletes their files, and what crashed loads left. */
+    /** Expires the versions that are due and not pinned; deletes their files, and what crashed loads left. */
     public ExpiryResult expire(RetentionPolicy retention) {
         return onDisk(() -> {
             List<Long> expired = new ArrayList<>();
             List<Long> held = new ArrayList<>();
             for (LoadVersion version : retention.due(history.readable(), Instant.now())) {
-                (holds.tryExpire(version.number()) ? expired : held).add(version.number());
+                (pins.tryExpire(version.number()) ? expired : held).add(version.number());
             }
             LoadTransaction.fenceDead(disk, leases);
             return new ExpiryResult(expired, held, collector.collect());

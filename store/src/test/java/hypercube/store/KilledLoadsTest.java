@@ -78,9 +78,9 @@ class KilledLoadsTest {
         }
         threads.shutdown();
         while (!threads.awaitTermination(100, TimeUnit.MILLISECONDS)) {
-            try (VersionPin hold = it.store().holdLatest().orElseThrow()) {
+            try (VersionPin pin = it.store().pinLatest().orElseThrow()) {
                 it.store().expire(RETENTION);
-                assertWhole(it, hold);
+                assertWhole(it, pin);
             }
         }
         for (Future<?> racer : racers) {
@@ -97,9 +97,9 @@ class KilledLoadsTest {
             long version = load(it, key);
             assertEquals(acknowledged.computeIfAbsent(key, unknown -> version), version);
         }
-        try (VersionPin hold = it.store().holdLatest().orElseThrow()) {
-            assertEquals(begun.size() + 1, hold.version().number());
-            assertWhole(it, hold);
+        try (VersionPin pin = it.store().pinLatest().orElseThrow()) {
+            assertEquals(begun.size() + 1, pin.version().number());
+            assertWhole(it, pin);
         }
         Thread.sleep(TimeUnit.SECONDS.toMillis(LEASE_SECONDS));
         it.store().expire(RETENTION);
@@ -110,10 +110,10 @@ class KilledLoadsTest {
     }
 
     /** Version N is N loads: the same N distinct rows in both tables. */
-    private static void assertWhole(Fixture it, VersionPin hold) {
-        List<String> rows = VersionCatalog.reading(hold, () -> it.rows("FROM a"));
-        assertEquals(rows, VersionCatalog.reading(hold, () -> it.rows("FROM b")));
-        assertEquals(hold.version().number(), rows.size());
+    private static void assertWhole(Fixture it, VersionPin pin) {
+        List<String> rows = VersionCatalog.reading(pin, () -> it.rows("FROM a"));
+        assertEquals(rows, VersionCatalog.reading(pin, () -> it.rows("FROM b")));
+        assertEquals(pin.version().number(), rows.size());
         assertEquals(rows.size(), Set.copyOf(rows).size());
     }
 

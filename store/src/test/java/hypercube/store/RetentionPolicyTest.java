@@ -52,7 +52,7 @@ class RetentionPolicyTest {
         assertEquals(List.of(2L), it.store().expire(ONLY_THE_LATEST).expired());
         it.assertTidy();
         assertEquals(List.of("[2]", "[3]"), it.rows("FROM t"));
-        assertFails(ErrorCode.UNKNOWN_VERSION, "Version 1 has expired", () -> otherGateway.hold(1));
+        assertFails(ErrorCode.UNKNOWN_VERSION, "Version 1 has expired", () -> otherGateway.pin(1));
         assertEquals(
                 1,
                 otherGateway
@@ -64,10 +64,10 @@ class RetentionPolicyTest {
     void aHoldIsRenewedAndANamedOneLastsUntilItIsReleasedOrLapses() throws InterruptedException {
         it.store().keep(1, "a night", Duration.ofHours(1));
         it.store().keep(1, "a night whose client died", Duration.ofSeconds(2));
-        try (VersionPin hold = new Store(it.disk(), Duration.ofSeconds(3)).hold(2)) {
+        try (VersionPin pin = new Store(it.disk(), Duration.ofSeconds(3)).pin(2)) {
             Thread.sleep(4000);
             assertEquals(
-                    new ExpiryResult(List.of(), List.of(1L, hold.version().number()), 0),
+                    new ExpiryResult(List.of(), List.of(1L, pin.version().number()), 0),
                     otherGateway.expire(ONLY_THE_LATEST));
         }
         otherGateway.release("a night");
@@ -110,8 +110,8 @@ class RetentionPolicyTest {
             CompletableFuture<VersionPin> reader = new CompletableFuture<>();
             Interrupted arrive = (call, proceed) -> {
                 if (calls.getAndIncrement() == arrival) {
-                    reader.completeAsync(() -> otherGateway.hold(old))
-                            .handle((hold, refusal) -> hold)
+                    reader.completeAsync(() -> otherGateway.pin(old))
+                            .handle((pin, refusal) -> pin)
                             .completeOnTimeout(null, 200, TimeUnit.MILLISECONDS)
                             .join();
                 }
@@ -119,10 +119,10 @@ class RetentionPolicyTest {
             };
             ExpiryResult expiry =
                     new Store(Interrupted.disk(it.disk(), arrive), Duration.ofMinutes(5)).expire(ONLY_THE_LATEST);
-            try (VersionPin hold =
+            try (VersionPin pin =
                     reader.exceptionally(RetentionPolicyTest::refused).get()) {
-                assertEquals(hold == null, expiry.expired().contains(old), "at step " + step);
-                held += hold == null ? 0 : 1;
+                assertEquals(pin == null, expiry.expired().contains(old), "at step " + step);
+                held += pin == null ? 0 : 1;
             }
             it.store().expire(ONLY_THE_LATEST);
         }

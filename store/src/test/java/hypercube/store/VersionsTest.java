@@ -68,7 +68,7 @@ class VersionsTest {
                 early.crossJoin(it.spark().table("b")).collectAsList().toString());
         assertEquals(List.of("[2,2]"), it.rows("SELECT (SELECT max(x) FROM early), x FROM a"));
         assertEquals(2, VersionCatalog.of(it.spark()).lastRead().orElseThrow());
-        try (VersionPin first = it.store().hold(1)) {
+        try (VersionPin first = it.store().pin(1)) {
             assertEquals(List.of("[1,1]"), VersionCatalog.reading(first, () -> it.rows("SELECT * FROM a, b")));
         }
         it.replace("a=" + it.csv("x\ntext\n"));
@@ -97,12 +97,12 @@ class VersionsTest {
             return proceed.call();
         };
         Store gateway = new Store(Interrupted.disk(it.disk(), record), Duration.ofMinutes(5));
-        try (VersionPin first = gateway.hold(1)) {
+        try (VersionPin first = gateway.pin(1)) {
             SnapshotContents contents =
                     gateway.snapshots().read(first.version().tables().get("a"));
             calls.clear();
-            gateway.hold(1).close();
-            gateway.holdLatest().orElseThrow().close();
+            gateway.pin(1).close();
+            gateway.pinLatest().orElseThrow().close();
             assertEquals(
                     contents, gateway.snapshots().read(first.version().tables().get("a")));
             assertEquals(List.of("catchUp[versions]", "exists[versions/2]"), calls);

@@ -29,15 +29,15 @@ public final class BackgroundThreads {
         return CompletableFuture.runAsync(work, THREADS);
     }
 
-    /** Works through the items on at most {@code lanes} threads, and returns or throws once all have stopped. */
-    public static <T> void forEach(List<T> items, int lanes, Consumer<T> work) {
+    /** Works through the items on at most {@code threadCount} threads, and returns or throws once all have stopped. */
+    public static <T> void forEach(List<T> items, int threadCount, Consumer<T> work) {
         var next = new AtomicInteger();
         Runnable lane = () -> {
             for (int index = next.getAndIncrement(); index < items.size(); index = next.getAndIncrement()) {
                 work.accept(items.get(index));
             }
         };
-        var all = Stream.generate(() -> run(lane)).limit(Math.min(lanes, items.size()));
+        var all = Stream.generate(() -> run(lane)).limit(Math.min(threadCount, items.size()));
         CompletableFuture.allOf(all.toArray(CompletableFuture[]::new)).join();
     }
 

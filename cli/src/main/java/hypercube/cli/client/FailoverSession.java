@@ -55,7 +55,7 @@ public final class FailoverSession {
                 Connection.ELSEWHERE, urls, new GatewayFinder(urls, GatewayFinder.Preference.WARM), progress);
     }
 
-    /** Those of a cluster that {@code cluster up} started. */
+    /** A session on the gateways of a cluster that {@code cluster up} started. */
     public static FailoverSession local(List<GatewayUrl> urls, ProgressLine progress) {
         return new FailoverSession(
                 Connection.THIS_MACHINE, urls, new GatewayFinder(urls, GatewayFinder.Preference.WARM), progress);

@@ -30,14 +30,14 @@ public record LocalResultFolder(Path path) implements ResultDestination {
 
     @Override
     public ObjectNode publish(GatewaySession gateway, QueryRequest query, Consumer<ObjectNode> review) {
-        try (var draft = StagingFolder.of(path)) {
+        try (var staging = StagingFolder.of(path)) {
             Row answer = gateway.call("run", query.arguments()).get(0);
             var report = Json.read(answer.getAs("report"), ObjectNode.class);
-            draft.append(partName(0), answer.getAs("parquet"));
-            fetchParts(gateway, query.id(), report.path("parts").asInt(), draft);
+            staging.append(partName(0), answer.getAs("parquet"));
+            fetchParts(gateway, query.id(), report.path("parts").asInt(), staging);
             review.accept(report);
-            draft.append(REPORT, Json.write(report).getBytes(UTF_8));
-            draft.publish();
+            staging.append(REPORT, Json.write(report).getBytes(UTF_8));
+            staging.publish();
             return report;
         }
     }
@@ -70,7 +70,7 @@ public record LocalResultFolder(Path path) implements ResultDestination {
         return path.toString();
     }
 
-    private static void fetchParts(GatewaySession gateway, String id, int parts, StagingFolder draft) {
+    private static void fetchParts(GatewaySession gateway, String id, int parts, StagingFolder staging) {
         if (parts == 0) {
             return;
         }
@@ -82,7 +82,7 @@ public record LocalResultFolder(Path path) implements ResultDestination {
                     if (bytes.length == 0) {
                         return;
                     }
-                    draft.append(partName(part + 1), bytes);
+                    staging.append(partName(part + 1), bytes);
                     offset += bytes.length;
                 }
             });

@@ -14,7 +14,7 @@ public record PreviewReply(ResultTable table, ObjectNode report) {
     private static final int ROWS_FOR_EYES = 1000;
     private static final int MOST_ROWS = 100_000;
 
-    /** Unless a limit is given, a table shows what eyes can take in, and a program gets all rows or a failure. */
+    /** Unless a limit is given, a table shows only the first rows, and a program gets all rows or a failure. */
     public static PreviewReply of(
             GatewaySession gateway, QueryRequest query, ResultTable.OutputFormat format, Optional<Integer> limit) {
         if (limit.isPresent() || format == ResultTable.OutputFormat.TABLE) {

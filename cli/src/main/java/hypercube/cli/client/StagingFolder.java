@@ -60,12 +60,12 @@ public final class StagingFolder implements AutoCloseable {
         }
     }
 
-    /** Removes the drafts that a killed process left anywhere below a folder that the caller alone writes. */
+    /** Removes the staging folders that a killed process left anywhere below a folder that the caller alone writes. */
     public static void sweep(Path owned) throws IOException {
         try (var paths = Files.walk(owned)) {
             paths.filter(path -> path.toFile().getName().startsWith(PREFIX))
                     .toList()
-                    .forEach(draft -> FileUtils.deleteQuietly(draft.toFile()));
+                    .forEach(staging -> FileUtils.deleteQuietly(staging.toFile()));
         }
     }
 

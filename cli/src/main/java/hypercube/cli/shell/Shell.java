@@ -18,7 +18,7 @@ import org.jline.terminal.Terminal;
 import org.jline.terminal.TerminalBuilder;
 
 /** Reads statements from a person or from a script, and hands them to a {@link ShellInterpreter}. */
-public record Shell(ShellInterpreter conversation, FailoverSession gateways, ProgressLine progress) {
+public record Shell(ShellInterpreter interpreter, FailoverSession gateways, ProgressLine progress) {
     private static final Path HISTORY = Path.of(System.getProperty("user.home"), ".hypercube_history");
 
     /** A failure ends the script, with that failure's exit code. */
@@ -27,17 +27,17 @@ public record Shell(ShellInterpreter conversation, FailoverSession gateways, Pro
         for (String line;
                 (line = script.readLine()) != null && !(text.isEmpty() && ShellInterpreter.isFarewell(line)); ) {
             if (isWhole(text.append(line).append('\n').toString())) {
-                conversation.hear(text.toString());
+                interpreter.hear(text.toString());
                 text.setLength(0);
             }
         }
-        conversation.hear(text.toString());
+        interpreter.hear(text.toString());
     }
 
     /** A failure is shown, and the person goes on. */
     public void talk() throws IOException {
         try (var terminal = TerminalBuilder.builder().system(true).build()) {
-            terminal.handle(Terminal.Signal.INT, signal -> conversation.cancel());
+            terminal.handle(Terminal.Signal.INT, signal -> interpreter.cancel());
             var names = new NameCompleter(Map.of());
             var reader = LineReaderBuilder.builder()
                     .terminal(terminal)
@@ -64,7 +64,7 @@ public record Shell(ShellInterpreter conversation, FailoverSession gateways, Pro
             if (ShellInterpreter.isFarewell(text)) {
                 return false;
             }
-            conversation.hear(text);
+            interpreter.hear(text);
         } catch (EndOfFileException controlD) {
             return false;
         } catch (UserInterruptException controlC) {

@@ -19,8 +19,8 @@ class StagingFolderTest {
 
     @Test
     void anUnpublishedDraftLeavesNothingNotEvenParents() {
-        try (var draft = StagingFolder.of(folder.resolve("a/b"))) {
-            draft.append("rows", new byte[1]);
+        try (var staging = StagingFolder.of(folder.resolve("a/b"))) {
+            staging.append("rows", new byte[1]);
         }
         assertArrayEquals(new String[0], folder.toFile().list());
     }
@@ -40,9 +40,9 @@ class StagingFolderTest {
     @Test
     void anEmptyFolderIsReplaced() throws IOException {
         var target = Files.createDirectory(folder.resolve("empty"));
-        try (var draft = StagingFolder.of(target)) {
-            draft.append("rows", new byte[1]);
-            draft.publish();
+        try (var staging = StagingFolder.of(target)) {
+            staging.append("rows", new byte[1]);
+            staging.publish();
         }
         assertArrayEquals(new String[] {"rows"}, target.toFile().list());
     }

@@ -51,14 +51,14 @@ class FailoverTest {
 
     /** A shell, and what it printed last. */
     private static final class Client {
-        private final ShellInterpreter conversation;
+        private final ShellInterpreter interpreter;
         private String printed;
 
         Client(String statements) {
             var progress = new ProgressLine(System.err, ProgressLine.Screen.PLAIN);
             var gateways = FailoverSession.remote(GatewayUrl.parseAll("sc://127.0.0.1:" + port), progress);
             OPENED.add(gateways);
-            conversation = new ShellInterpreter(
+            interpreter = new ShellInterpreter(
                     gateways,
                     new ProgressWatcher(progress),
                     progress,
@@ -70,7 +70,7 @@ class FailoverTest {
         /** The rows of the last statement, without their header. */
         synchronized String ask(String statements) {
             printed = "";
-            conversation.hear(statements);
+            interpreter.hear(statements);
             return printed.substring(printed.indexOf('\n') + 1).strip();
         }
     }
@@ -206,7 +206,7 @@ class FailoverTest {
         try (var page =
                 URI.create("http://127.0.0.1:" + httpPort + "/ready").toURL().openStream()) {
             return true;
-        } catch (IOException notYet) {
+        } catch (IOException notReady) {
             return false;
         }
     }

@@ -19,15 +19,15 @@ import java.util.zip.GZIPInputStream;
  *
  * <p>{@code classes.txt.gz} says which classes to take, and is made by {@code cluster/list-classes}.
  */
-public record ClassDataArchive(NodeContext site) {
+public record ClassDataArchive(NodeContext context) {
     String option() {
         return "-XX:SharedArchiveFile=" + file();
     }
 
     /** The machines of a local cluster share the build's. An installed build is not the node's to write. */
     private Path file() {
-        Path build = site.build().folder();
-        return (Files.isWritable(build) ? build : site.folders().scratch()).resolve("spark-classes.jsa");
+        Path build = context.build().folder();
+        return (Files.isWritable(build) ? build : context.folders().scratch()).resolve("spark-classes.jsa");
     }
 
     /** Makes it, at low priority, unless the build has one that suits this JVM or somebody else is making it. */
@@ -56,14 +56,14 @@ public record ClassDataArchive(NodeContext site) {
 
     private boolean java(String... options) throws IOException, InterruptedException {
 
-        var build = site.build();
+        var build = context.build();
         var process = new ProcessBuilder("nice", build.java().toString(), "-Xmx512m", "-XX:+UseSerialGC");
         process.command().addAll(List.of("--add-modules=jdk.incubator.vector", "-cp", build.sparkClassPath()));
         process.command().addAll(List.of(options));
 
         process.environment().put(JvmCommand.ROLE_VARIABLE, DaemonRole.ARCHIVER.toString());
         process.environment()
-                .put(JvmCommand.MACHINE_VARIABLE, site.folders().root().toString());
+                .put(JvmCommand.MACHINE_VARIABLE, context.folders().root().toString());
         return process.redirectErrorStream(true)
                         .redirectOutput(Redirect.DISCARD)
                         .start()

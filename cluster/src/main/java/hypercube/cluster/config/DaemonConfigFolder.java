@@ -11,9 +11,9 @@ import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 
 /** The files that one daemon reads. They are written afresh before each start, so a wiped or old disk cannot matter. */
-public record DaemonConfigFolder(NodeContext site, DaemonRole role) {
+public record DaemonConfigFolder(NodeContext context, DaemonRole role) {
     public Path path() {
-        return site.folders().config().resolve(role.toString());
+        return context.folders().config().resolve(role.toString());
     }
 
     /** The daemon's main file of settings, for one that is told its name. */
@@ -27,7 +27,7 @@ public record DaemonConfigFolder(NodeContext site, DaemonRole role) {
 
     /** Empty unless the daemon must log in to ZooKeeper. */
     Optional<Path> logins() {
-        return site.layout()
+        return context.spec()
                 .secrets()
                 .filter(any -> List.of(DaemonRole.ZOOKEEPER, DaemonRole.FAILOVER, DaemonRole.MASTER)
                         .contains(role))
@@ -38,13 +38,13 @@ public record DaemonConfigFolder(NodeContext site, DaemonRole role) {
         FileUtils.deleteDirectory(path().toFile());
         Files.createDirectories(path());
         Files.setPosixFilePermissions(path(), PosixFilePermissions.fromString("rwx------"));
-        Files.createDirectories(site.folders().scratch().resolve("tmp"));
-        Files.writeString(options(), new JvmCommand(site, role).optionsFile());
+        Files.createDirectories(context.folders().scratch().resolve("tmp"));
+        Files.writeString(options(), new JvmCommand(context, role).optionsFile());
         switch (role) {
-            case ZOOKEEPER -> ZooKeeperSettings.of(site).writeProperties(properties());
-            case MASTER -> SparkSettings.daemons(site).writeProperties(properties());
+            case ZOOKEEPER -> ZooKeeperSettings.of(context).writeProperties(properties());
+            case MASTER -> SparkSettings.daemons(context).writeProperties(properties());
             case WORKER -> writeWorker();
-            case GATEWAY -> SparkSettings.gateway(site).writeProperties(properties());
+            case GATEWAY -> SparkSettings.gateway(context).writeProperties(properties());
             default -> {
                 // HDFS's servers refuse to start without these, though they may be empty.
                 for (var pages : List.of("hdfs", "journal", "datanode", "static")) {
@@ -55,9 +55,9 @@ public record DaemonConfigFolder(NodeContext site, DaemonRole role) {
         if (logins().isPresent()) {
             Files.writeString(
                     logins().get(),
-                    ZooKeeperSettings.logins(site.layout().secrets().orElseThrow()));
+                    ZooKeeperSettings.logins(context.spec().secrets().orElseThrow()));
         }
-        HdfsSettings.of(site).writeXml(path().resolve("core-site.xml"));
+        HdfsSettings.of(context).writeXml(path().resolve("core-site.xml"));
         Files.createSymbolicLink(path().resolve("hdfs-site.xml"), Path.of("core-site.xml"));
         var logging = JvmCommand.runsOnSpark(role) ? "log4j2.properties" : "log4j.properties";
         try (var in = DaemonConfigFolder.class.getResourceAsStream(logging)) {
@@ -67,10 +67,11 @@ public record DaemonConfigFolder(NodeContext site, DaemonRole role) {
 
     /** The worker's folder is also the SPARK_HOME from which it starts executors. */
     private void writeWorker() throws IOException {
-        SparkSettings.daemons(site).writeProperties(properties());
-        Files.createSymbolicLink(path().resolve("jars"), site.build().lib());
-        var work = Files.createDirectories(site.folders().of(DaemonRole.WORKER));
+        SparkSettings.daemons(context).writeProperties(properties());
+        Files.createSymbolicLink(path().resolve("jars"), context.build().lib());
+        var work = Files.createDirectories(context.folders().of(DaemonRole.WORKER));
         Files.writeString(
-                work.resolve(SparkSettings.EXECUTOR_OPTIONS), new JvmCommand(site, DaemonRole.EXECUTOR).optionsFile());
+                work.resolve(SparkSettings.EXECUTOR_OPTIONS),
+                new JvmCommand(context, DaemonRole.EXECUTOR).optionsFile());
     }
 }

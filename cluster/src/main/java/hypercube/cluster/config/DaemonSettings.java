@@ -9,7 +9,7 @@ import java.util.Properties;
 import java.util.TreeMap;
 import org.apache.hadoop.conf.Configuration;
 
-/** Keys and values on their way to a daemon. The last word on a key wins. */
+/** Collects the keys and values of a daemon's configuration. The last value set for a key wins. */
 final class DaemonSettings {
     private final Map<String, String> values = new TreeMap<>();
 

@@ -34,7 +34,7 @@ final class HdfsConnectionMonitor {
 
     private final Map<Integer, Duration> intervals;
     private final Duration look;
-    private final HostProbe witness;
+    private final HostProbe hostProbe;
     private final Map<SocketChannel, Integer> looks = Collections.synchronizedMap(new WeakHashMap<>());
     private final Set<String> asking = ConcurrentHashMap.newKeySet();
     private final ExecutorService askers;
@@ -43,10 +43,10 @@ final class HdfsConnectionMonitor {
     private final AtomicReference<String> lost = new AtomicReference<>();
 
     /** @param intervals by the port that a connection leads to, how often its machine is asked about while it is open */
-    HdfsConnectionMonitor(Map<Integer, Duration> intervals, HostProbe witness) {
+    HdfsConnectionMonitor(Map<Integer, Duration> intervals, HostProbe hostProbe) {
         this.intervals = intervals;
-        this.look = witness.timeout().dividedBy(LOOKS_IN_TIMEOUT);
-        this.witness = witness;
+        this.look = hostProbe.timeout().dividedBy(LOOKS_IN_TIMEOUT);
+        this.hostProbe = hostProbe;
         var threads = new BasicThreadFactory.Builder()
                 .namingPattern("connections-%d")
                 .daemon(true)
@@ -88,8 +88,8 @@ final class HdfsConnectionMonitor {
     private void askAbout(String host) {
         if (asking.add(host)) {
             askers.execute(() -> {
-                if (witness.isSilent(host) && lost.compareAndSet(null, host)) {
-                    for (int times = 0; times < MOST_QUESTIONS && witness.isSilent(host); times++) {
+                if (hostProbe.isSilent(host) && lost.compareAndSet(null, host)) {
+                    for (int times = 0; times < MOST_QUESTIONS && hostProbe.isSilent(host); times++) {
                         LockSupport.parkNanos(look.toNanos());
                     }
                     lost.set(null);
@@ -100,8 +100,9 @@ final class HdfsConnectionMonitor {
     }
 
     /**
-     * Behind Java's back. Closing it would not wake a thread that waits on it; Java shuts down no socket that is still
-     * connecting; and after its own shutdown a write throws the one exception that HDFS takes for a normal end.
+     * Breaks the connection without Java's knowledge. Closing it would not wake a thread that waits on it; Java shuts
+     * down no socket that is still connecting; and after its own shutdown a write throws the one exception that HDFS
+     * takes for a normal end.
      */
     private static void sever(SocketChannel channel) throws ReflectiveOperationException {
         var descriptor = MethodUtils.invokeMethod(channel, true, "getFD");

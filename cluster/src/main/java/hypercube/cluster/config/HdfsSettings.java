@@ -15,41 +15,42 @@ public final class HdfsSettings {
 
     public static final String URL = "hdfs://" + SERVICE;
 
-    private final NodeContext site;
-    private final ClusterSpec layout;
+    private final NodeContext context;
+    private final ClusterSpec spec;
     private final Duration patience;
     private final DaemonSettings settings = new DaemonSettings();
 
-    private HdfsSettings(NodeContext site) {
-        this.site = site;
-        this.layout = site.layout();
-        this.patience = layout.patience();
+    private HdfsSettings(NodeContext context) {
+        this.context = context;
+        this.spec = context.spec();
+        this.patience = spec.patience();
     }
 
-    static DaemonSettings of(NodeContext site) {
-        var hdfs = new HdfsSettings(site);
+    static DaemonSettings of(NodeContext context) {
+        var hdfs = new HdfsSettings(context);
         hdfs.nameTheLeaders();
         hdfs.placeThisMachine();
         hdfs.keepWhatIsAcknowledged();
         hdfs.noticeSilence();
         hdfs.mendQuickly();
         hdfs.knowNoUsers();
-        return hdfs.settings.setAll(site.layout().hadoopSettings());
+        return hdfs.settings.setAll(context.spec().hadoopSettings());
     }
 
     /** For a client that would rather ask again itself than wait. */
-    public static Configuration impatientClient(NodeContext site) {
-        return of(site).set(
+    public static Configuration impatientClient(NodeContext context) {
+        return of(context)
+                .set(
                         "dfs.client.failover.max.attempts",
-                        site.layout().with(DaemonRole.NAMENODE).size())
+                        context.spec().with(DaemonRole.NAMENODE).size())
                 .set("dfs.client.failover.sleep.base.millis", 1)
                 .set("dfs.client.retry.max.attempts", 1)
                 .addTo(new Configuration());
     }
 
     private void nameTheLeaders() {
-        var namenodes = layout.with(DaemonRole.NAMENODE);
-        var journals = layout.endpoints(DaemonRole.JOURNAL, Port.JOURNAL).replace(',', ';');
+        var namenodes = spec.with(DaemonRole.NAMENODE);
+        var journals = spec.endpoints(DaemonRole.JOURNAL, Port.JOURNAL).replace(',', ';');
         settings.set("fs.defaultFS", URL)
                 .set("dfs.nameservices", SERVICE)
                 .set(
@@ -60,40 +61,40 @@ public final class HdfsSettings {
                         "dfs.client.failover.proxy.provider." + SERVICE,
                         "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider")
                 .set("dfs.ha.automatic-failover.enabled", true)
-                .set("ha.zookeeper.quorum", layout.endpoints(DaemonRole.ZOOKEEPER, Port.ZOOKEEPER))
+                .set("ha.zookeeper.quorum", spec.endpoints(DaemonRole.ZOOKEEPER, Port.ZOOKEEPER))
                 // The journals' epochs already shut a deposed NameNode out.
                 .set("dfs.ha.fencing.methods", "shell(true)");
         for (var namenode : namenodes) {
             var suffix = SERVICE + "." + id(namenode);
-            settings.set("dfs.namenode.rpc-address." + suffix, layout.endpoint(namenode, Port.NAMENODE))
-                    .set("dfs.namenode.http-address." + suffix, layout.endpoint(namenode, Port.NAMENODE_WEB));
+            settings.set("dfs.namenode.rpc-address." + suffix, spec.endpoint(namenode, Port.NAMENODE))
+                    .set("dfs.namenode.http-address." + suffix, spec.endpoint(namenode, Port.NAMENODE_WEB));
         }
     }
 
     private String id(Machine namenode) {
-        return "nn" + layout.with(DaemonRole.NAMENODE).indexOf(namenode);
+        return "nn" + spec.with(DaemonRole.NAMENODE).indexOf(namenode);
     }
 
     private void placeThisMachine() {
-        var folders = site.folders();
+        var folders = context.folders();
         settings.set("hadoop.tmp.dir", folders.scratch().resolve("tmp"))
                 .set("hadoop.rpc.socket.factory.class.default", OwnAddressSockets.class.getName())
                 .set("dfs.journalnode.edits.dir", folders.of(DaemonRole.JOURNAL))
-                .set("dfs.journalnode.rpc-address", site.endpoint(Port.JOURNAL))
-                .set("dfs.journalnode.http-address", site.endpoint(Port.JOURNAL_WEB))
-                .set("dfs.journalnode.http-bind-host", site.machine().address())
+                .set("dfs.journalnode.rpc-address", context.endpoint(Port.JOURNAL))
+                .set("dfs.journalnode.http-address", context.endpoint(Port.JOURNAL_WEB))
+                .set("dfs.journalnode.http-bind-host", context.machine().address())
                 .set("dfs.namenode.name.dir", folders.of(DaemonRole.NAMENODE).toUri())
-                .set("dfs.namenode.handler.count", 10 + layout.machines().size() / 10)
+                .set("dfs.namenode.handler.count", 10 + spec.machines().size() / 10)
                 .set("dfs.namenode.datanode.registration.ip-hostname-check", false)
-                .set("dfs.ha.zkfc.port", layout.port(Port.FAILOVER))
+                .set("dfs.ha.zkfc.port", spec.port(Port.FAILOVER))
                 .set("dfs.datanode.data.dir", folders.of(DaemonRole.DATANODE).toUri())
-                .set("dfs.datanode.hostname", site.machine().address())
-                .set("dfs.datanode.address", site.endpoint(Port.DATANODE))
-                .set("dfs.datanode.ipc.address", site.endpoint(Port.DATANODE_CONTROL))
-                .set("dfs.datanode.http.address", site.endpoint(Port.DATANODE_WEB))
+                .set("dfs.datanode.hostname", context.machine().address())
+                .set("dfs.datanode.address", context.endpoint(Port.DATANODE))
+                .set("dfs.datanode.ipc.address", context.endpoint(Port.DATANODE_CONTROL))
+                .set("dfs.datanode.http.address", context.endpoint(Port.DATANODE_WEB))
                 .set("ipc.server.listen.queue.size", 4096);
-        if (layout.with(DaemonRole.NAMENODE).contains(site.machine())) {
-            settings.set("dfs.nameservice.id", SERVICE).set("dfs.ha.namenode.id", id(site.machine()));
+        if (spec.with(DaemonRole.NAMENODE).contains(context.machine())) {
+            settings.set("dfs.nameservice.id", SERVICE).set("dfs.ha.namenode.id", id(context.machine()));
         }
     }
 
@@ -127,12 +128,12 @@ public final class HdfsSettings {
                 .millis("ipc.client.connect.timeout", patience.dividedBy(4))
                 .set("ipc.client.connect.max.retries", 1)
                 .set("ipc.client.connect.max.retries.on.timeouts", 1)
-                .set(OwnAddressSockets.DATANODE_PORT, layout.port(Port.DATANODE))
-                .set(OwnAddressSockets.NAMENODE_PORT, layout.port(Port.NAMENODE))
+                .set(OwnAddressSockets.DATANODE_PORT, spec.port(Port.DATANODE))
+                .set(OwnAddressSockets.NAMENODE_PORT, spec.port(Port.NAMENODE))
                 // Every machine asks about the same two, so the more there are, the less often.
-                .millis(OwnAddressSockets.NAMENODE_MILLIS, layout.pulse().multipliedBy(4))
-                .set(OwnAddressSockets.WITNESS_PORT, layout.port(Port.NODE))
-                .millis(OwnAddressSockets.WITNESS_MILLIS, patience.dividedBy(4))
+                .millis(OwnAddressSockets.NAMENODE_MILLIS, spec.pollInterval().multipliedBy(4))
+                .set(OwnAddressSockets.PROBE_PORT, spec.port(Port.NODE))
+                .millis(OwnAddressSockets.PROBE_MILLIS, patience.dividedBy(4))
                 .millis("dfs.client.socket-timeout", half)
                 .millis("dfs.datanode.socket.write.timeout", patience.multipliedBy(6))
                 .set("dfs.client.retry.window.base", 1000)

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** How the JVM of one role is started. */
-public record JvmCommand(NodeContext site, DaemonRole role) {
+public record JvmCommand(NodeContext context, DaemonRole role) {
     /** In the environment of every process: the folder of the machine that it belongs to. */
     public static final String MACHINE_VARIABLE = "HYPERCUBE_MACHINE";
     /** Likewise its role; an executor inherits its worker's. */
@@ -22,14 +22,14 @@ public record JvmCommand(NodeContext site, DaemonRole role) {
     }
 
     public int executorCores() {
-        return MachineResources.of(site).executorCores();
+        return MachineResources.of(context).executorCores();
     }
 
     /** A process that appends whatever it prints to the role's log. */
     public ProcessBuilder of(String mainClass, String... arguments) throws IOException {
-        var build = site.build();
-        var folders = site.folders();
-        var config = new DaemonConfigFolder(site, role);
+        var build = context.build();
+        var folders = context.folders();
+        var config = new DaemonConfigFolder(context, role);
         var command = new ArrayList<>(List.of(
                 build.java().toString(),
                 "-Dhypercube.build=" + build.folder(),
@@ -53,8 +53,8 @@ public record JvmCommand(NodeContext site, DaemonRole role) {
         environment.put("SPARK_HOME", config.path().toString());
         environment.put("SPARK_CONF_DIR", config.path().toString());
         environment.put("SPARK_SCALA_VERSION", "2.13");
-        environment.put("SPARK_LOCAL_IP", site.machine().address());
-        environment.put("SPARK_LOCAL_HOSTNAME", site.machine().address());
+        environment.put("SPARK_LOCAL_IP", context.machine().address());
+        environment.put("SPARK_LOCAL_HOSTNAME", context.machine().address());
         if (role == DaemonRole.WORKER) {
             environment.put("SPARK_LOCAL_DIRS", folders.shuffle().toString());
         }
@@ -64,29 +64,29 @@ public record JvmCommand(NodeContext site, DaemonRole role) {
     /** The JVM's options, as a file that {@code java @FILE} reads. */
     String optionsFile() throws IOException {
         var options = options();
-        var build = site.build();
+        var build = context.build();
         var jars = runsOnSpark(role) ? build.sparkClassPath() : build.hdfsClassPath();
-        var config = new DaemonConfigFolder(site, role == DaemonRole.EXECUTOR ? DaemonRole.WORKER : role).path();
+        var config = new DaemonConfigFolder(context, role == DaemonRole.EXECUTOR ? DaemonRole.WORKER : role).path();
         options.addAll(List.of("-cp", jars + File.pathSeparator + config));
         return options.stream().map(option -> '"' + option + "\"\n").collect(Collectors.joining());
     }
 
     private List<String> options() {
-        var shares = MachineResources.of(site);
+        var shares = MachineResources.of(context);
         int heap = shares.heapMebibytes(role);
         var options = new ArrayList<>(List.of(
                 "-Xmx" + heap + "m",
                 "-XX:-UsePerfData",
                 "-Djava.net.preferIPv4Stack=true",
-                "-Djava.io.tmpdir=" + site.folders().scratch().resolve("tmp"),
-                "-Dhypercube.root=" + site.build().root()));
+                "-Djava.io.tmpdir=" + context.folders().scratch().resolve("tmp"),
+                "-Dhypercube.root=" + context.build().root()));
         if (runsOnSpark(role)) {
-            options.add(new ClassDataArchive(site).option());
+            options.add(new ClassDataArchive(context).option());
         } else {
             options.add("-D" + OwnAddressSockets.ADDRESS_PROPERTY + "="
-                    + site.machine().address());
+                    + context.machine().address());
         }
-        new DaemonConfigFolder(site, role)
+        new DaemonConfigFolder(context, role)
                 .logins()
                 .ifPresent(file -> options.addAll(
                         List.of("-Djava.security.auth.login.config=" + file, "-Dzookeeper.fips-mode=false")));

@@ -7,7 +7,7 @@ import hypercube.cluster.spec.Machine;
 import java.lang.management.ManagementFactory;
 
 /** How one machine's cores and memory are divided: the daemons take what they need, and the executor gets the rest. */
-public record MachineResources(ClusterSpec layout, Machine machine, Hardware hardware) {
+public record MachineResources(ClusterSpec spec, Machine machine, Hardware hardware) {
     private static final int MOST_MEBIBYTES_PER_CORE = 3072;
     private static final int LEAST_EXECUTOR_MEBIBYTES = 512;
     /** What a Spark process holds outside its heap: classes, compiled code, threads and network buffers. */
@@ -22,24 +22,24 @@ public record MachineResources(ClusterSpec layout, Machine machine, Hardware har
         }
     }
 
-    static MachineResources of(NodeContext site) {
-        return new MachineResources(site.layout(), site.machine(), Hardware.here());
+    static MachineResources of(NodeContext context) {
+        return new MachineResources(context.spec(), context.machine(), Hardware.here());
     }
 
     public int executorCores() {
-        return layout.sizes().workerCores().orElse(hardware.cores());
+        return spec.sizes().workerCores().orElse(hardware.cores());
     }
 
     /** A ceiling. Only executors, and gateways and NameNodes under load, come near theirs. */
     public int heapMebibytes(DaemonRole role) {
-        var sizes = layout.sizes();
+        var sizes = spec.sizes();
         int total = hardware.mebibytes();
-        boolean works = layout.with(DaemonRole.WORKER).contains(machine);
+        boolean works = spec.with(DaemonRole.WORKER).contains(machine);
         return switch (role) {
             case EXECUTOR -> sizes.workerMebibytes().orElseGet(this::leftOver);
             case GATEWAY -> sizes.gatewayMebibytes().orElse(clamp(works ? total / 5 : total / 2, 1024, 30_000));
             case NAMENODE -> sizes.namenodeMebibytes().orElse(clamp(total / 12, 512, 16_000));
-            case MASTER, ZOOKEEPER -> 512 + layout.machines().size();
+            case MASTER, ZOOKEEPER -> 512 + spec.machines().size();
             case DATANODE -> clamp(total / 32, 384, 4096);
             default -> 256;
         };
@@ -47,7 +47,7 @@ public record MachineResources(ClusterSpec layout, Machine machine, Hardware har
 
     private int leftOver() {
         int daemons = DAEMON_MEBIBYTES / 2
-                + layout.rolesOf(machine).stream().mapToInt(this::footprint).sum();
+                + spec.rolesOf(machine).stream().mapToInt(this::footprint).sum();
         int system = hardware.mebibytes() / 8;
         int free = hardware.mebibytes() - system - daemons - SPARK_OVERHEAD_MEBIBYTES;
         return clamp(free, LEAST_EXECUTOR_MEBIBYTES, MOST_MEBIBYTES_PER_CORE * executorCores());

@@ -8,19 +8,17 @@ import hypercube.cluster.spec.Port;
 import java.util.List;
 
 /** One machine's place in a cluster, and the build that it runs. */
-public record NodeContext(ClusterSpec layout, Machine machine, InstalledBuild build) {
+public record NodeContext(ClusterSpec spec, Machine machine, InstalledBuild build) {
     public MachineFolders folders() {
-        return layout.folders(machine);
+        return spec.folders(machine);
     }
 
     public String endpoint(Port port) {
-        return layout.endpoint(machine, port);
+        return spec.endpoint(machine, port);
     }
 
     /** The other machines that have the role. */
     public List<Machine> others(DaemonRole role) {
-        return layout.with(role).stream()
-                .filter(other -> !other.equals(machine))
-                .toList();
+        return spec.with(role).stream().filter(other -> !other.equals(machine)).toList();
     }
 }

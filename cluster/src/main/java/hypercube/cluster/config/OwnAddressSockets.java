@@ -25,8 +25,8 @@ public final class OwnAddressSockets extends SocketFactory implements Configurab
     static final String DATANODE_PORT = "hypercube.datanode.port";
     static final String NAMENODE_PORT = "hypercube.namenode.port";
     static final String NAMENODE_MILLIS = "hypercube.namenode.interval.millis";
-    static final String WITNESS_PORT = "hypercube.witness.port";
-    static final String WITNESS_MILLIS = "hypercube.witness.millis";
+    static final String PROBE_PORT = "hypercube.probe.port";
+    static final String PROBE_MILLIS = "hypercube.probe.millis";
 
     private static HdfsConnectionMonitor connections;
 
@@ -44,11 +44,11 @@ public final class OwnAddressSockets extends SocketFactory implements Configurab
 
     private static synchronized HdfsConnectionMonitor connections(Configuration conf) {
         if (connections == null) {
-            var timeout = Duration.ofMillis(conf.getLong(WITNESS_MILLIS, 0));
+            var timeout = Duration.ofMillis(conf.getLong(PROBE_MILLIS, 0));
             var intervals = Map.of(
                     conf.getInt(DATANODE_PORT, 0), timeout.dividedBy(5),
                     conf.getInt(NAMENODE_PORT, 0), Duration.ofMillis(conf.getLong(NAMENODE_MILLIS, 0)));
-            connections = new HdfsConnectionMonitor(intervals, new HostProbe(conf.getInt(WITNESS_PORT, 0), timeout));
+            connections = new HdfsConnectionMonitor(intervals, new HostProbe(conf.getInt(PROBE_PORT, 0), timeout));
         }
         return connections;
     }

@@ -13,9 +13,9 @@ public final class ZooKeeperSettings {
     private ZooKeeperSettings() {}
 
     /** The number by which the ensemble knows a member. The highest wins a tie, and is not the first gateway's. */
-    public static int id(ClusterSpec layout, Machine member) {
-        return layout.with(DaemonRole.ZOOKEEPER).size()
-                - layout.with(DaemonRole.ZOOKEEPER).indexOf(member);
+    public static int id(ClusterSpec spec, Machine member) {
+        return spec.with(DaemonRole.ZOOKEEPER).size()
+                - spec.with(DaemonRole.ZOOKEEPER).indexOf(member);
     }
 
     /** The logins, in JAAS's syntax, by which members know each other and their clients. */
@@ -29,25 +29,25 @@ public final class ZooKeeperSettings {
                         "org.apache.zookeeper.server.auth.DigestLoginModule required", secrets.password("zookeeper"));
     }
 
-    static DaemonSettings of(NodeContext site) {
-        var layout = site.layout();
+    static DaemonSettings of(NodeContext context) {
+        var spec = context.spec();
         var settings = new DaemonSettings()
-                .set("dataDir", site.folders().of(DaemonRole.ZOOKEEPER))
-                .set("clientPortAddress", site.machine().address())
-                .set("clientPort", layout.port(Port.ZOOKEEPER))
-                .millis("tickTime", layout.patience().dividedBy(TICKS_OF_PATIENCE))
+                .set("dataDir", context.folders().of(DaemonRole.ZOOKEEPER))
+                .set("clientPortAddress", context.machine().address())
+                .set("clientPort", spec.port(Port.ZOOKEEPER))
+                .millis("tickTime", spec.patience().dividedBy(TICKS_OF_PATIENCE))
                 .set("initLimit", TICKS_OF_PATIENCE)
                 .set("syncLimit", TICKS_OF_PATIENCE / 3)
-                .millis("cnxTimeout", layout.patience().dividedBy(4))
+                .millis("cnxTimeout", spec.patience().dividedBy(4))
                 .set("fastleader.maxNotificationInterval", 1000)
                 // Spark's masters ask for a minute, and have no setting for it.
-                .millis("maxSessionTimeout", layout.patience().dividedBy(2))
+                .millis("maxSessionTimeout", spec.patience().dividedBy(2))
                 .set("electionPortBindRetry", 0)
                 .set("preAllocSize", 1024)
                 .set("autopurge.purgeInterval", 1)
                 .set("admin.enableServer", false)
                 .set("4lw.commands.whitelist", "srvr");
-        if (layout.secrets().isPresent()) {
+        if (spec.secrets().isPresent()) {
             // A master revives whatever Java objects it finds here, so writing to ZooKeeper is as good as running code.
             settings.set("authProvider.sasl", "org.apache.zookeeper.server.auth.SASLAuthenticationProvider")
                     .set("sessionRequireClientSASLAuth", true)
@@ -56,10 +56,10 @@ public final class ZooKeeperSettings {
                     .set("quorum.auth.serverRequireSasl", true);
         }
 
-        for (var member : layout.with(DaemonRole.ZOOKEEPER)) {
+        for (var member : spec.with(DaemonRole.ZOOKEEPER)) {
             settings.set(
-                    "server." + id(layout, member),
-                    layout.endpoint(member, Port.ZOOKEEPER_PEER) + ":" + layout.port(Port.ZOOKEEPER_ELECTION));
+                    "server." + id(spec, member),
+                    spec.endpoint(member, Port.ZOOKEEPER_PEER) + ":" + spec.port(Port.ZOOKEEPER_ELECTION));
         }
         return settings;
     }

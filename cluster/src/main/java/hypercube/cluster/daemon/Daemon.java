@@ -30,7 +30,7 @@ public interface Daemon {
     /** The operator has ordered a new cluster. This is the only thing that lets an empty disk start by itself. */
     default void found() {}
 
-    /** What its disk holds of the cluster's memory, if it is one of the daemons that keep it. */
+    /** How much of the quorum's log its disk holds, if it is a member of a quorum. */
     default Optional<ReplicaPosition> replica() throws IOException {
         return Optional.empty();
     }

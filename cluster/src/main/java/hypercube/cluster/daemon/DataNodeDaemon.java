@@ -20,29 +20,29 @@ public final class DataNodeDaemon implements Daemon {
     /** By then the NameNode has its report, and the NameNode's supervisor has seen what is missing from it. */
     private static final Duration SETTLING = Duration.ofSeconds(3);
 
-    private final NodeContext site;
-    private final NodeStatusClient peers;
+    private final NodeContext context;
+    private final NodeStatusClient statusClient;
     private OptionalLong heardSinceNanos = OptionalLong.empty();
 
-    public DataNodeDaemon(NodeContext site, NodeStatusClient peers) {
-        this.site = site;
-        this.peers = peers;
+    public DataNodeDaemon(NodeContext context, NodeStatusClient statusClient) {
+        this.context = context;
+        this.statusClient = statusClient;
     }
 
     @Override
     public ProcessBuilder prepare() throws NotReadyException, IOException {
         NotReadyException.unless(
-                peers.count(DaemonRole.NAMENODE, health -> health.state() != DaemonHealth.State.WAITING) > 0,
+                statusClient.count(DaemonRole.NAMENODE, health -> health.state() != DaemonHealth.State.WAITING) > 0,
                 "no NameNode runs");
         heardSinceNanos = OptionalLong.empty();
-        Files.createDirectories(site.folders().of(DaemonRole.DATANODE));
-        return new JvmCommand(site, DaemonRole.DATANODE).of("org.apache.hadoop.hdfs.server.datanode.DataNode");
+        Files.createDirectories(context.folders().of(DaemonRole.DATANODE));
+        return new JvmCommand(context, DaemonRole.DATANODE).of("org.apache.hadoop.hdfs.server.datanode.DataNode");
     }
 
     @Override
     public DaemonHealth examine() throws IOException {
         var namenodes =
-                new HdfsJmxClient(site, Port.DATANODE_WEB).read("DataNode", "DataNodeInfo", "BPServiceActorInfo");
+                new HdfsJmxClient(context, Port.DATANODE_WEB).read("DataNode", "DataNodeInfo", "BPServiceActorInfo");
         boolean heard = false;
         for (var namenode : HttpRequests.JSON.readTree(namenodes)) {
             heard |= namenode.path("ActorState").asText().equals("RUNNING")

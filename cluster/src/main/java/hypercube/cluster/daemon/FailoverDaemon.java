@@ -12,15 +12,15 @@ import java.io.IOException;
 import java.util.Map;
 
 /** The NameNode's failover controller. It will not start without its place in ZooKeeper, so we make that if need be. */
-public record FailoverDaemon(NodeContext site, NodeStatusClient peers) implements Daemon {
+public record FailoverDaemon(NodeContext context, NodeStatusClient statusClient) implements Daemon {
     private static final String MAIN = "org.apache.hadoop.hdfs.tools.DFSZKFailoverController";
 
     @Override
     public ProcessBuilder prepare() throws NotReadyException, IOException, InterruptedException {
-        NotReadyException.unless(peers.haveLeader(DaemonRole.ZOOKEEPER), "ZooKeeper has no leader");
-        var launch = new JvmCommand(site, DaemonRole.FAILOVER);
+        NotReadyException.unless(statusClient.haveLeader(DaemonRole.ZOOKEEPER), "ZooKeeper has no leader");
+        var launch = new JvmCommand(context, DaemonRole.FAILOVER);
         // Without -force this fails, harmlessly, if the place exists.
-        SetupCommand.run(launch, site.layout().patience().multipliedBy(6), MAIN, "-formatZK", "-nonInteractive");
+        SetupCommand.run(launch, context.spec().patience().multipliedBy(6), MAIN, "-formatZK", "-nonInteractive");
         return launch.of(MAIN);
     }
 
@@ -28,7 +28,7 @@ public record FailoverDaemon(NodeContext site, NodeStatusClient peers) implement
     @Override
     public DaemonHealth examine() throws IOException {
         try {
-            new HttpRequests(site.layout().patience(), Map.of()).send("GET", site.endpoint(Port.FAILOVER));
+            new HttpRequests(context.spec().patience(), Map.of()).send("GET", context.endpoint(Port.FAILOVER));
             throw new IOException("some other program has its port");
         } catch (FileNotFoundException expected) {
             return DaemonHealth.UP;

@@ -23,19 +23,19 @@ import java.util.Optional;
 public final class GatewayDaemon implements Daemon {
     private static final int HEAD_START_MILLIS = 1500;
 
-    private final NodeContext site;
-    private final NodeStatusClient peers;
+    private final NodeContext context;
+    private final NodeStatusClient statusClient;
     private final CrashRecorder crashes;
     private long startedNanos;
     private boolean answered;
 
-    public GatewayDaemon(NodeContext site, NodeStatusClient peers) {
-        this.site = site;
-        this.peers = peers;
+    public GatewayDaemon(NodeContext context, NodeStatusClient statusClient) {
+        this.context = context;
+        this.statusClient = statusClient;
         this.crashes = new CrashRecorder(
-                new QuarantineFolder(site.folders().quarantine()),
-                "%s (sc://%s)".formatted(site.machine(), site.endpoint(Port.GATEWAY)),
-                site.layout().patience());
+                new QuarantineFolder(context.folders().quarantine()),
+                "%s (sc://%s)".formatted(context.machine(), context.endpoint(Port.GATEWAY)),
+                context.spec().patience());
     }
 
     /** What this machine's gateway's crashes say about a query. Any thread may ask. */
@@ -44,10 +44,10 @@ public final class GatewayDaemon implements Daemon {
     }
 
     /** What the gateway says of itself. One that says why it is not ready is alive, and is left to get there. */
-    static DaemonHealth ask(ClusterSpec layout, Machine gateway) throws IOException {
+    static DaemonHealth ask(ClusterSpec spec, Machine gateway) throws IOException {
         try {
-            new HttpRequests(layout.patience().dividedBy(2), Map.of())
-                    .send("GET", layout.endpoint(gateway, Port.GATEWAY_WEB) + "/ready");
+            new HttpRequests(spec.patience().dividedBy(2), Map.of())
+                    .send("GET", spec.endpoint(gateway, Port.GATEWAY_WEB) + "/ready");
             return DaemonHealth.UP;
         } catch (HttpRequests.Unavailable notReady) {
             return DaemonHealth.of(DaemonHealth.State.JOINING, notReady.getMessage());
@@ -57,18 +57,19 @@ public final class GatewayDaemon implements Daemon {
     @Override
     public ProcessBuilder prepare() throws NotReadyException, IOException, InterruptedException {
         crashes.settlePredecessor();
-        var enrolment = peers.enrolment(site.machine()).orElseThrow(() -> new NotReadyException("no master leads"));
+        var enrolment =
+                statusClient.enrolment(context.machine()).orElseThrow(() -> new NotReadyException("no master leads"));
         NotReadyException.unless(!enrolment.gateway(), "the master still counts its predecessor");
-        NotReadyException.unless(peers.haveLeader(DaemonRole.NAMENODE), "no NameNode leads");
-        Files.createDirectories(site.folders().of(DaemonRole.GATEWAY));
+        NotReadyException.unless(statusClient.haveLeader(DaemonRole.NAMENODE), "no NameNode leads");
+        Files.createDirectories(context.folders().of(DaemonRole.GATEWAY));
         // When all start together the first to register gets the executors, and it should be the one tried first.
-        Thread.sleep(site.layout().with(DaemonRole.GATEWAY).get(0).equals(site.machine()) ? 0 : HEAD_START_MILLIS);
+        Thread.sleep(context.spec().with(DaemonRole.GATEWAY).get(0).equals(context.machine()) ? 0 : HEAD_START_MILLIS);
         startedNanos = System.nanoTime();
         answered = false;
-        return new JvmCommand(site, DaemonRole.GATEWAY)
+        return new JvmCommand(context, DaemonRole.GATEWAY)
                 .of(
                         "hypercube.gateway.server.GatewayServer",
-                        new DaemonConfigFolder(site, DaemonRole.GATEWAY)
+                        new DaemonConfigFolder(context, DaemonRole.GATEWAY)
                                 .properties()
                                 .toString());
     }
@@ -84,19 +85,22 @@ public final class GatewayDaemon implements Daemon {
         DaemonHealth health;
         Duration computed = crashes.processorTime();
         try {
-            health = ask(site.layout(), site.machine());
+            health = ask(context.spec(), context.machine());
             answered = true;
         } catch (IOException silent) {
             if (silent instanceof SocketTimeoutException) {
                 crashes.timedOut(computed);
             }
-            long allowedNanos = site.layout().patience().multipliedBy(12).toNanos();
+            long allowedNanos = context.spec().patience().multipliedBy(12).toNanos();
             if (answered || System.nanoTime() - startedNanos > allowedNanos) {
                 throw silent;
             }
             return DaemonHealth.of(DaemonHealth.State.JOINING, "it is starting");
         }
-        if (peers.enrolment(site.machine()).filter(known -> !known.gateway()).isPresent()) {
+        if (statusClient
+                .enrolment(context.machine())
+                .filter(known -> !known.gateway())
+                .isPresent()) {
             throw new UnregisteredException();
         }
         return health;

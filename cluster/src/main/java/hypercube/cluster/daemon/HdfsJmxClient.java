@@ -7,8 +7,8 @@ import hypercube.cluster.spec.Port;
 import java.io.IOException;
 import java.util.Map;
 
-/** What an HDFS daemon on this machine says about itself. */
-record HdfsJmxClient(NodeContext site, Port port) {
+/** Reads the JMX beans of an HDFS daemon on this machine. */
+record HdfsJmxClient(NodeContext context, Port port) {
     /** @throws IOException also if the daemon has not got far enough to have the bean */
     JsonNode read(String service, String name) throws IOException {
         return ask("qry=Hadoop:service=%s,name=%s".formatted(service, name));
@@ -22,9 +22,9 @@ record HdfsJmxClient(NodeContext site, Port port) {
     }
 
     private JsonNode ask(String query) throws IOException {
-        var url = site.endpoint(port) + "/jmx?" + query;
+        var url = context.endpoint(port) + "/jmx?" + query;
         var bean =
-                new HttpRequests(site.layout().patience(), Map.of()).json(url).at("/beans/0");
+                new HttpRequests(context.spec().patience(), Map.of()).json(url).at("/beans/0");
         if (bean.isMissingNode()) {
             throw new IOException("it is still starting");
         }

@@ -18,18 +18,18 @@ import java.util.Optional;
  * and this journal votes only on later ones. It copies the finished segments by itself.
  */
 public final class JournalDaemon implements Daemon {
-    private final NodeContext site;
+    private final NodeContext context;
     private final HdfsEditLog log;
     private final QuorumView quorum;
     private final JournalDirectory disk;
     private volatile boolean founding;
     private List<ReplicaPosition> othersLastTime = List.of();
 
-    public JournalDaemon(NodeContext site, NodeStatusClient peers) {
-        this.site = site;
-        this.log = new HdfsEditLog(site, peers);
-        this.quorum = new QuorumView(site, DaemonRole.JOURNAL, peers);
-        this.disk = JournalDirectory.of(site);
+    public JournalDaemon(NodeContext context, NodeStatusClient statusClient) {
+        this.context = context;
+        this.log = new HdfsEditLog(context, statusClient);
+        this.quorum = new QuorumView(context, DaemonRole.JOURNAL, statusClient);
+        this.disk = JournalDirectory.of(context);
     }
 
     @Override
@@ -51,13 +51,13 @@ public final class JournalDaemon implements Daemon {
                         .identity());
             }
         }
-        return new JvmCommand(site, DaemonRole.JOURNAL).of("org.apache.hadoop.hdfs.qjournal.server.JournalNode");
+        return new JvmCommand(context, DaemonRole.JOURNAL).of("org.apache.hadoop.hdfs.qjournal.server.JournalNode");
     }
 
     /** A journal that has missed one change gets no more until the next segment, so a lagging one asks for that. */
     @Override
     public DaemonHealth examine() throws IOException {
-        new HdfsJmxClient(site, Port.JOURNAL_WEB).read("JournalNode", "JournalNodeInfo", "Version");
+        new HdfsJmxClient(context, Port.JOURNAL_WEB).read("JournalNode", "JournalNodeInfo", "Version");
         var own = replica();
         if (own.isEmpty()) {
             if (!founding) {

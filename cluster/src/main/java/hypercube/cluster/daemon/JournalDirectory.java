@@ -19,8 +19,8 @@ record JournalDirectory(Path folder) {
     private static final Pattern OPEN = Pattern.compile("edits_inprogress_(\\d+)");
     private static final byte UNWRITTEN = (byte) 0xFF;
 
-    static JournalDirectory of(NodeContext site) {
-        return new JournalDirectory(site.folders().of(DaemonRole.JOURNAL).resolve(HdfsSettings.SERVICE));
+    static JournalDirectory of(NodeContext context) {
+        return new JournalDirectory(context.folders().of(DaemonRole.JOURNAL).resolve(HdfsSettings.SERVICE));
     }
 
     Optional<ReplicaPosition> replica() throws IOException {

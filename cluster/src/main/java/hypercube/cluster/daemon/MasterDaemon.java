@@ -28,18 +28,18 @@ public final class MasterDaemon implements Daemon {
     /** Whom the leader counts as alive: workers by address, and the ids of gateways' applications by name. */
     private record LiveMembers(Set<String> workers, Map<String, String> applications) {}
 
-    private final NodeContext site;
-    private final NodeStatusClient peers;
+    private final NodeContext context;
+    private final NodeStatusClient statusClient;
     private final HttpRequests http;
     private final Map<String, Long> silentSinceNanos = new HashMap<>();
-    private volatile Optional<LiveMembers> roll = Optional.empty();
+    private volatile Optional<LiveMembers> members = Optional.empty();
 
-    public MasterDaemon(NodeContext site, NodeStatusClient peers) {
-        this.site = site;
-        this.peers = peers;
+    public MasterDaemon(NodeContext context, NodeStatusClient statusClient) {
+        this.context = context;
+        this.statusClient = statusClient;
         this.http = new HttpRequests(
-                site.layout().patience().dividedBy(2),
-                site.layout()
+                context.spec().patience().dividedBy(2),
+                context.spec()
                         .secrets()
                         .map(secrets -> Map.of("Authorization", secrets.webAuthorization()))
                         .orElse(Map.of()));
@@ -47,26 +47,26 @@ public final class MasterDaemon implements Daemon {
 
     /** Empty unless this master leads. */
     public Optional<MasterRegistration> enrolment(Machine machine) {
-        return roll.map(alive -> new MasterRegistration(
+        return members.map(alive -> new MasterRegistration(
                 alive.workers().contains(machine.address()),
                 alive.applications().containsKey(SparkSettings.application(machine))));
     }
 
     @Override
     public ProcessBuilder prepare() throws NotReadyException, IOException {
-        roll = Optional.empty();
-        NotReadyException.unless(peers.haveLeader(DaemonRole.ZOOKEEPER), "ZooKeeper has no leader");
-        return new JvmCommand(site, DaemonRole.MASTER)
+        members = Optional.empty();
+        NotReadyException.unless(statusClient.haveLeader(DaemonRole.ZOOKEEPER), "ZooKeeper has no leader");
+        return new JvmCommand(context, DaemonRole.MASTER)
                 .of(
                         "org.apache.spark.deploy.master.hypercube.SteadyMaster",
                         "--host",
-                        site.machine().address(),
+                        context.machine().address(),
                         "--port",
-                        Integer.toString(site.layout().port(Port.MASTER)),
+                        Integer.toString(context.spec().port(Port.MASTER)),
                         "--webui-port",
-                        Integer.toString(site.layout().port(Port.MASTER_WEB)),
+                        Integer.toString(context.spec().port(Port.MASTER_WEB)),
                         "--properties-file",
-                        new DaemonConfigFolder(site, DaemonRole.MASTER)
+                        new DaemonConfigFolder(context, DaemonRole.MASTER)
                                 .properties()
                                 .toString());
     }
@@ -76,11 +76,11 @@ public final class MasterDaemon implements Daemon {
         Optional<LiveMembers> current = Optional.empty();
         String status;
         try {
-            var state = http.json(site.endpoint(Port.MASTER_WEB) + "/json/");
+            var state = http.json(context.endpoint(Port.MASTER_WEB) + "/json/");
             status = state.path("status").asText();
-            current = status.equals("ALIVE") ? Optional.of(roll(state)) : Optional.empty();
+            current = status.equals("ALIVE") ? Optional.of(members(state)) : Optional.empty();
         } finally {
-            roll = current;
+            members = current;
         }
         if (current.isEmpty()) {
             silentSinceNanos.clear();
@@ -92,28 +92,28 @@ public final class MasterDaemon implements Daemon {
         return DaemonHealth.UP.leading();
     }
 
-    private static LiveMembers roll(JsonNode state) {
-        var roll = new LiveMembers(new HashSet<>(), new HashMap<>());
+    private static LiveMembers members(JsonNode state) {
+        var members = new LiveMembers(new HashSet<>(), new HashMap<>());
         for (var worker : state.path("workers")) {
             if (worker.path("state").asText().equals("ALIVE")) {
-                roll.workers().add(worker.path("host").asText());
+                members.workers().add(worker.path("host").asText());
             }
         }
         for (var application : state.path("activeapps")) {
-            roll.applications()
+            members.applications()
                     .put(
                             application.path("name").asText(),
                             application.path("id").asText());
         }
-        return roll;
+        return members;
     }
 
-    private void dismissSilentGateways(LiveMembers roll) throws IOException {
-        silentSinceNanos.keySet().retainAll(roll.applications().values());
+    private void dismissSilentGateways(LiveMembers members) throws IOException {
+        silentSinceNanos.keySet().retainAll(members.applications().values());
         long asked = System.nanoTime();
-        var answers = peers.health(DaemonRole.GATEWAY);
-        for (var gateway : site.layout().with(DaemonRole.GATEWAY)) {
-            var id = roll.applications().get(SparkSettings.application(gateway));
+        var answers = statusClient.health(DaemonRole.GATEWAY);
+        for (var gateway : context.spec().with(DaemonRole.GATEWAY)) {
+            var id = members.applications().get(SparkSettings.application(gateway));
             var health = answers.get(gateway);
             if (id == null || health != null && health.answers()) {
                 silentSinceNanos.remove(id);
@@ -121,10 +121,10 @@ public final class MasterDaemon implements Daemon {
             }
             long silentNanos = asked - silentSinceNanos.computeIfAbsent(id, any -> asked);
             boolean gone = health == null
-                    ? peers.confirmSilence(gateway, site.machine())
+                    ? statusClient.confirmSilence(gateway, context.machine())
                     : health.state() == DaemonHealth.State.WAITING && silentNanos > 0;
-            if (gone || silentNanos > site.layout().patience().dividedBy(2).toNanos() && !answers(gateway)) {
-                http.send("POST", site.endpoint(Port.MASTER_WEB) + "/app/kill/?terminate=true&id=" + id);
+            if (gone || silentNanos > context.spec().patience().dividedBy(2).toNanos() && !answers(gateway)) {
+                http.send("POST", context.endpoint(Port.MASTER_WEB) + "/app/kill/?terminate=true&id=" + id);
             }
         }
     }
@@ -132,7 +132,7 @@ public final class MasterDaemon implements Daemon {
     /** A gateway may outlive its supervisor. */
     private boolean answers(Machine gateway) {
         try {
-            GatewayDaemon.ask(site.layout(), gateway);
+            GatewayDaemon.ask(context.spec(), gateway);
             return true;
         } catch (IOException silent) {
             return false;

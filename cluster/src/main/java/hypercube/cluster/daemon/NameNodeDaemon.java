@@ -23,35 +23,35 @@ public final class NameNodeDaemon implements Daemon {
     private static final String MAIN = "org.apache.hadoop.hdfs.server.namenode.NameNode";
     private static final Duration LONGEST_COPY = Duration.ofMinutes(10);
 
-    private final NodeContext site;
-    private final NodeStatusClient peers;
+    private final NodeContext context;
+    private final NodeStatusClient statusClient;
     private final Path folder;
     private final NameNodeImages images;
     private volatile boolean founding;
     private SafeModeTimeout safeMode;
 
-    public NameNodeDaemon(NodeContext site, NodeStatusClient peers) {
-        this.site = site;
-        this.peers = peers;
-        this.folder = site.folders().of(DaemonRole.NAMENODE);
+    public NameNodeDaemon(NodeContext context, NodeStatusClient statusClient) {
+        this.context = context;
+        this.statusClient = statusClient;
+        this.folder = context.folders().of(DaemonRole.NAMENODE);
         this.images = new NameNodeImages(folder.resolve("current"));
     }
 
     @Override
     public void found() {
-        founding = site.layout().with(DaemonRole.NAMENODE).get(0).equals(site.machine());
+        founding = context.spec().with(DaemonRole.NAMENODE).get(0).equals(context.machine());
     }
 
     @Override
     public ProcessBuilder prepare() throws NotReadyException, IOException, InterruptedException {
-        int journals = site.layout().with(DaemonRole.JOURNAL).size();
-        long answering = peers.count(DaemonRole.JOURNAL, DaemonHealth::answers);
+        int journals = context.spec().with(DaemonRole.JOURNAL).size();
+        long answering = statusClient.count(DaemonRole.JOURNAL, DaemonHealth::answers);
         if (founding) {
             NotReadyException.unless(answering == journals, "formatting needs all journals");
             // Without -force this refuses journals that hold anything.
             NotReadyException.unless(makeImage("-format", "-nonInteractive"), "formatting failed; see its log");
             founding = false;
-        } else if (peers.haveLeader(DaemonRole.NAMENODE) && copyImage()) {
+        } else if (statusClient.haveLeader(DaemonRole.NAMENODE) && copyImage()) {
             return start();
         } else if (replica().isEmpty()) {
             throw NotReadyException.emptyDisk();
@@ -62,8 +62,8 @@ public final class NameNodeDaemon implements Daemon {
     }
 
     private ProcessBuilder start() throws IOException {
-        safeMode = new SafeModeTimeout(site);
-        return new JvmCommand(site, DaemonRole.NAMENODE).of(MAIN);
+        safeMode = new SafeModeTimeout(context);
+        return new JvmCommand(context, DaemonRole.NAMENODE).of(MAIN);
     }
 
     /** HDFS's own check of the journals trips over a segment that a crash left open, and the leader's image needs none. */
@@ -76,7 +76,7 @@ public final class NameNodeDaemon implements Daemon {
         var fresh = folder.resolveSibling("namenode.new");
         FileUtils.deleteDirectory(fresh.toFile());
         var arguments = ArrayUtils.addFirst(how, "-Ddfs.namenode.name.dir=" + fresh.toUri());
-        if (SetupCommand.run(new JvmCommand(site, DaemonRole.NAMENODE), LONGEST_COPY, MAIN, arguments) != 0) {
+        if (SetupCommand.run(new JvmCommand(context, DaemonRole.NAMENODE), LONGEST_COPY, MAIN, arguments) != 0) {
             return false;
         }
         FileSync.tree(fresh);
@@ -89,10 +89,10 @@ public final class NameNodeDaemon implements Daemon {
     @Override
     public DaemonHealth examine() throws IOException {
         images.flush();
-        var beans = new HdfsJmxClient(site, Port.NAMENODE_WEB);
-        var state = beans.read("NameNode", "NameNodeStatus").path("State").asText();
-        var files = beans.read("NameNode", "FSNamesystemState");
-        int storage = site.layout().with(DaemonRole.DATANODE).size();
+        var jmx = new HdfsJmxClient(context, Port.NAMENODE_WEB);
+        var state = jmx.read("NameNode", "NameNodeStatus").path("State").asText();
+        var files = jmx.read("NameNode", "FSNamesystemState");
+        int storage = context.spec().with(DaemonRole.DATANODE).size();
         int live = Math.max(
                 0,
                 files.path("NumLiveDataNodes").asInt()

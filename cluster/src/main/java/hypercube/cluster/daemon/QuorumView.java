@@ -11,27 +11,27 @@ import java.util.Optional;
 
 /** One member's view of the quorum that it belongs to. */
 final class QuorumView {
-    private final NodeContext site;
+    private final NodeContext context;
     private final DaemonRole role;
-    private final NodeStatusClient peers;
+    private final NodeStatusClient statusClient;
     private final QuorumColdStart coldStart;
 
-    QuorumView(NodeContext site, DaemonRole role, NodeStatusClient peers) {
-        this.site = site;
+    QuorumView(NodeContext context, DaemonRole role, NodeStatusClient statusClient) {
+        this.context = context;
         this.role = role;
-        this.peers = peers;
+        this.statusClient = statusClient;
         this.coldStart = new QuorumColdStart(
-                site.layout().with(role).size(), site.layout().patience().multipliedBy(2));
+                context.spec().with(role).size(), context.spec().patience().multipliedBy(2));
     }
 
     /** Those that answer. */
     List<QuorumMember> others() {
-        return peers.members(role, site.others(role));
+        return statusClient.members(role, context.others(role));
     }
 
     void admitWithoutLeader(Optional<ReplicaPosition> own, List<QuorumMember> others) throws NotReadyException {
         var self = new QuorumMember(
-                site.machine().name(), DaemonHealth.of(DaemonHealth.State.WAITING, ""), own.orElse(null));
+                context.machine().name(), DaemonHealth.of(DaemonHealth.State.WAITING, ""), own.orElse(null));
         coldStart.admit(self, others, System.nanoTime());
     }
 }

@@ -14,12 +14,12 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
  * NameNode that has stopped waiting makes another. So the wait ends once no DataNode has arrived for a while.
  */
 final class SafeModeTimeout {
-    private final NodeContext site;
+    private final NodeContext context;
     private int datanodes;
     private long sinceNanos;
 
-    SafeModeTimeout(NodeContext site) {
-        this.site = site;
+    SafeModeTimeout(NodeContext context) {
+        this.context = context;
     }
 
     /** HDFS refuses to leave if DataNodes hold blocks newer than its log, which would mean that the log lost them. */
@@ -27,10 +27,10 @@ final class SafeModeTimeout {
         if (liveDatanodes != datanodes || liveDatanodes < 2) {
             datanodes = liveDatanodes;
             sinceNanos = System.nanoTime();
-        } else if (System.nanoTime() - sinceNanos > site.layout().patience().toNanos()) {
+        } else if (System.nanoTime() - sinceNanos > context.spec().patience().toNanos()) {
             sinceNanos = System.nanoTime();
-            var namenode = URI.create("hdfs://" + site.endpoint(Port.NAMENODE));
-            try (var hdfs = FileSystem.newInstance(namenode, HdfsSettings.impatientClient(site))) {
+            var namenode = URI.create("hdfs://" + context.endpoint(Port.NAMENODE));
+            try (var hdfs = FileSystem.newInstance(namenode, HdfsSettings.impatientClient(context))) {
                 ((DistributedFileSystem) hdfs).setSafeMode(SafeModeAction.LEAVE, false);
             }
         }

@@ -13,7 +13,7 @@ final class SetupCommand {
     /** Returns its exit code, having killed it if it outlasted the limit. */
     static int run(JvmCommand launch, Duration limit, String mainClass, String... arguments)
             throws IOException, InterruptedException {
-        new DaemonConfigFolder(launch.site(), launch.role()).write();
+        new DaemonConfigFolder(launch.context(), launch.role()).write();
         var process = launch.of(mainClass, arguments).start();
         try {
             process.waitFor(limit.toMillis(), TimeUnit.MILLISECONDS);

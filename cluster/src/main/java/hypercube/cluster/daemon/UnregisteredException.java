@@ -2,7 +2,7 @@ package hypercube.cluster.daemon;
 
 import java.io.IOException;
 
-/** Worse than silence: the leading master answers, and does not know the daemon. Only a restart mends that for sure. */
+/** The leading master answers, but does not know the daemon. Only a restart is sure to register it again. */
 public final class UnregisteredException extends IOException {
     private static final long serialVersionUID = 1;
 

@@ -30,36 +30,37 @@ public final class WorkerDaemon implements Daemon {
     /** Executors die with their gateways too, so it takes more of them to make a loop. Spark replaces each at once. */
     private static final int DEATHS_OF_A_LOOP = 5;
 
-    private final NodeContext site;
-    private final NodeStatusClient peers;
+    private final NodeContext context;
+    private final NodeStatusClient statusClient;
     private final LogTailer log;
     private final CrashLoopDetector executorDeaths;
     private long examinedNanos = System.nanoTime();
     private ScratchSweeper sweeper;
 
-    public WorkerDaemon(NodeContext site, NodeStatusClient peers) {
-        this.site = site;
-        this.peers = peers;
-        this.log = LogTailer.fromEnd(site.folders().log(DaemonRole.WORKER));
+    public WorkerDaemon(NodeContext context, NodeStatusClient statusClient) {
+        this.context = context;
+        this.statusClient = statusClient;
+        this.log = LogTailer.fromEnd(context.folders().log(DaemonRole.WORKER));
         this.executorDeaths = new CrashLoopDetector(
-                DaemonRole.EXECUTOR, DEATHS_OF_A_LOOP, site.layout().patience());
+                DaemonRole.EXECUTOR, DEATHS_OF_A_LOOP, context.spec().patience());
     }
 
     @Override
     public ProcessBuilder prepare() throws NotReadyException, IOException {
-        var enrolment = peers.enrolment(site.machine()).orElseThrow(() -> new NotReadyException("no master leads"));
+        var enrolment =
+                statusClient.enrolment(context.machine()).orElseThrow(() -> new NotReadyException("no master leads"));
         NotReadyException.unless(!enrolment.worker(), "the master still counts its predecessor");
-        var folder = site.folders().of(DaemonRole.WORKER);
-        FileUtils.deleteDirectory(site.folders().shuffle().toFile());
-        var launch = new JvmCommand(site, DaemonRole.WORKER);
+        var folder = context.folders().of(DaemonRole.WORKER);
+        FileUtils.deleteDirectory(context.folders().shuffle().toFile());
+        var launch = new JvmCommand(context, DaemonRole.WORKER);
         return launch.of(
                 "org.apache.spark.deploy.worker.Worker",
                 "--host",
-                site.machine().address(),
+                context.machine().address(),
                 "--port",
-                Integer.toString(site.layout().port(Port.WORKER)),
+                Integer.toString(context.spec().port(Port.WORKER)),
                 "--webui-port",
-                Integer.toString(site.layout().port(Port.WORKER_WEB)),
+                Integer.toString(context.spec().port(Port.WORKER_WEB)),
                 "--cores",
                 Integer.toString(launch.executorCores()),
                 "--memory",
@@ -67,20 +68,20 @@ public final class WorkerDaemon implements Daemon {
                 "--work-dir",
                 folder.toString(),
                 "--properties-file",
-                new DaemonConfigFolder(site, DaemonRole.WORKER).properties().toString(),
-                SparkSettings.masterUrl(site));
+                new DaemonConfigFolder(context, DaemonRole.WORKER).properties().toString(),
+                SparkSettings.masterUrl(context));
     }
 
     @Override
     public void started(Process process) {
-        sweeper = new ScratchSweeper(site.folders().shuffle(), process.toHandle());
+        sweeper = new ScratchSweeper(context.folders().shuffle(), process.toHandle());
     }
 
     @Override
     public DaemonHealth examine() throws IOException {
         sweeper.sweep();
         countExecutorDeaths();
-        var enrolment = peers.enrolment(site.machine());
+        var enrolment = statusClient.enrolment(context.machine());
         if (enrolment.isEmpty()) {
             return DaemonHealth.of(DaemonHealth.State.JOINING, "no master leads");
         }
@@ -102,7 +103,7 @@ public final class WorkerDaemon implements Daemon {
         log.newLines().stream()
                 .flatMap(line -> EXECUTOR_DIED.matcher(line).results())
                 .forEach(death -> {
-                    var errors = site.folders()
+                    var errors = context.folders()
                             .of(DaemonRole.EXECUTOR)
                             .resolve(death.group(1))
                             .resolve("stderr");

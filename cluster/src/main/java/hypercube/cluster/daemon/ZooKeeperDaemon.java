@@ -22,7 +22,7 @@ import org.apache.zookeeper.server.persistence.FileTxnLog;
 
 /** A returning ZooKeeper forgets what it knew and takes the leader's snapshot, which it must have before it is heard. */
 public final class ZooKeeperDaemon implements Daemon {
-    private final NodeContext site;
+    private final NodeContext context;
     private final QuorumView quorum;
     private final Path folder;
     private final JournalDirectory journal;
@@ -30,11 +30,11 @@ public final class ZooKeeperDaemon implements Daemon {
     /** The last start has not got as far as answering. */
     private boolean unproven;
 
-    public ZooKeeperDaemon(NodeContext site, NodeStatusClient peers) {
-        this.site = site;
-        this.quorum = new QuorumView(site, DaemonRole.ZOOKEEPER, peers);
-        this.folder = site.folders().of(DaemonRole.ZOOKEEPER);
-        this.journal = JournalDirectory.of(site);
+    public ZooKeeperDaemon(NodeContext context, NodeStatusClient statusClient) {
+        this.context = context;
+        this.quorum = new QuorumView(context, DaemonRole.ZOOKEEPER, statusClient);
+        this.folder = context.folders().of(DaemonRole.ZOOKEEPER);
+        this.journal = JournalDirectory.of(context);
     }
 
     @Override
@@ -58,22 +58,22 @@ public final class ZooKeeperDaemon implements Daemon {
         unproven = true;
         Files.writeString(
                 Files.createDirectories(folder).resolve("myid"),
-                ZooKeeperSettings.id(site.layout(), site.machine()) + "\n");
-        return new JvmCommand(site, DaemonRole.ZOOKEEPER)
+                ZooKeeperSettings.id(context.spec(), context.machine()) + "\n");
+        return new JvmCommand(context, DaemonRole.ZOOKEEPER)
                 .of(
                         "org.apache.zookeeper.server.quorum.QuorumPeerMain",
-                        new DaemonConfigFolder(site, DaemonRole.ZOOKEEPER)
+                        new DaemonConfigFolder(context, DaemonRole.ZOOKEEPER)
                                 .properties()
                                 .toString());
     }
 
     @Override
     public DaemonHealth examine() throws IOException {
-        int timeoutMillis = (int) site.layout().patience().dividedBy(2).toMillis();
+        int timeoutMillis = (int) context.spec().patience().dividedBy(2).toMillis();
         try (var socket = new Socket()) {
             socket.connect(
                     new InetSocketAddress(
-                            site.machine().address(), site.layout().port(Port.ZOOKEEPER)),
+                            context.machine().address(), context.spec().port(Port.ZOOKEEPER)),
                     timeoutMillis);
             socket.setSoTimeout(timeoutMillis);
             socket.getOutputStream().write("srvr".getBytes(US_ASCII));

@@ -35,7 +35,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The cluster that lives in one home folder. */
-public record LocalCluster(Path file, ClusterSpec layout) {
+public record LocalCluster(Path file, ClusterSpec spec) {
     private static final String FILE = "cluster.conf";
     /** Lies beside the cluster file from its making until the file system's. Without it, `up` never formats. */
     private static final String UNFORMATTED = "cluster.unformatted";
@@ -59,22 +59,22 @@ public record LocalCluster(Path file, ClusterSpec layout) {
     }
 
     /** Makes the cluster if there is none, starts whichever of its machines are down, and waits for it. */
-    public static ClusterStatus up(Path home, LocalClusterOptions shape, Consumer<String> notes)
+    public static ClusterStatus up(Path home, LocalClusterOptions options, Consumer<String> notes)
             throws IOException, InterruptedException {
         if (!Files.exists(home)) {
             // A mistake must leave no folder behind.
-            ClusterFile.parse(shape.clusterFile(""), home.toAbsolutePath());
+            ClusterFile.parse(options.clusterFile(""), home.toAbsolutePath());
         }
         Files.createDirectories(home);
         try (var turn = FileChannel.open(home.resolve("cluster.lock"), CREATE, WRITE)) {
             turn.lock();
-            var local = shaped(home, shape);
+            var local = shaped(home, options);
             var started = new ArrayList<StartedNode>();
-            for (var machine : local.layout.machines()) {
-                var log = LogTailer.fromEnd(local.layout.folders(machine).log(DaemonRole.NODE));
+            for (var machine : local.spec.machines()) {
+                var log = LogTailer.fromEnd(local.spec.folders(machine).log(DaemonRole.NODE));
                 local.start(machine).ifPresent(process -> started.add(new StartedNode(machine, process, log)));
             }
-            var cluster = new ClusterAdmin(local.layout, () -> started.forEach(StartedNode::requireAlive));
+            var cluster = new ClusterAdmin(local.spec, () -> started.forEach(StartedNode::requireAlive));
             if (Files.exists(home.resolve(UNFORMATTED))) {
                 cluster.format();
             }
@@ -84,17 +84,17 @@ public record LocalCluster(Path file, ClusterSpec layout) {
         }
     }
 
-    private static LocalCluster shaped(Path home, LocalClusterOptions shape) throws IOException {
+    private static LocalCluster shaped(Path home, LocalClusterOptions options) throws IOException {
         var earlier = at(home);
         var file = home.toRealPath().resolve(FILE);
-        var text = shape.clusterFile(earlier.isPresent() ? Files.readString(file) : "");
+        var text = options.clusterFile(earlier.isPresent() ? Files.readString(file) : "");
         var local = new LocalCluster(file, ClusterFile.parse(text, file.getParent()));
         if (earlier.isEmpty()) {
             Files.writeString(home.resolve(UNFORMATTED), "");
-        } else if (earlier.get().layout.equals(local.layout)) {
+        } else if (earlier.get().spec.equals(local.spec)) {
             return local;
         } else {
-            earlier.get().allowChangeTo(local.layout);
+            earlier.get().allowChangeTo(local.spec);
         }
         var draft = file.resolveSibling(FILE + ".new");
         Files.writeString(draft, text, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
@@ -103,12 +103,12 @@ public record LocalCluster(Path file, ClusterSpec layout) {
     }
 
     private void allowChangeTo(ClusterSpec next) {
-        if (next.machines().size() < layout.machines().size()) {
+        if (next.machines().size() < spec.machines().size()) {
             throw ClusterUsageException.of(
                     "the cluster in %s has data on %d machines, and cannot shrink; leave out --machines, or use another --home",
-                    file.getParent(), layout.machines().size());
+                    file.getParent(), spec.machines().size());
         }
-        if (layout.machines().stream()
+        if (spec.machines().stream()
                 .anyMatch(machine -> !processes(machine).list().isEmpty())) {
             throw ClusterUsageException.of(
                     "the cluster in %s is running with other settings; run `hypercube cluster down` first",
@@ -117,29 +117,29 @@ public record LocalCluster(Path file, ClusterSpec layout) {
     }
 
     public List<String> gatewayUrls() {
-        return layout.gatewayUrls();
+        return spec.gatewayUrls();
     }
 
     /** Also lists the processes of machines whose supervisor is dead or frozen. */
     public ClusterStatus status() {
-        var answers = new ClusterAdmin(layout).status().reports();
+        var answers = new ClusterAdmin(spec).status().reports();
         var reports = new LinkedHashMap<Machine, NodeReport>();
-        for (var machine : layout.machines()) {
+        for (var machine : spec.machines()) {
             var processes = processes(machine).list();
             if (!processes.isEmpty()) {
                 reports.put(
                         machine, answers.getOrDefault(machine, new NodeReport(Map.of(), processes, List.of(), false)));
             }
         }
-        return new ClusterStatus(layout, reports);
+        return new ClusterStatus(spec, reports);
     }
 
     /** Starts its supervisor unless it has one, in a session of its own, so that it outlives this command. */
     public Optional<Process> start(Machine machine) throws IOException {
         if (processes(machine).list().stream().noneMatch(process -> process.role() == DaemonRole.NODE)) {
-            var site = new NodeContext(layout, machine, InstalledBuild.current());
-            new DaemonConfigFolder(site, DaemonRole.NODE).write();
-            var node = new JvmCommand(site, DaemonRole.NODE)
+            var context = new NodeContext(spec, machine, InstalledBuild.current());
+            new DaemonConfigFolder(context, DaemonRole.NODE).write();
+            var node = new JvmCommand(context, DaemonRole.NODE)
                     .of(ClusterNode.class.getName(), file.toString(), machine.name());
             node.command().add(0, "setsid");
             return Optional.of(node.start());
@@ -153,12 +153,12 @@ public record LocalCluster(Path file, ClusterSpec layout) {
     }
 
     public void down() throws IOException, InterruptedException {
-        for (var machine : layout.machines()) {
+        for (var machine : spec.machines()) {
             stop(machine);
         }
     }
 
     private MachineProcesses processes(Machine machine) {
-        return new MachineProcesses(layout.folders(machine));
+        return new MachineProcesses(spec.folders(machine));
     }
 }

@@ -32,22 +32,22 @@ public final class ClusterNode {
 
     /** Runs until the JVM is told to stop, and then takes its daemons with it. */
     public static void run(Path clusterFile, String name) throws IOException, InterruptedException {
-        var layout = ClusterFile.read(clusterFile);
-        var site = new NodeContext(layout, layout.machine(name), InstalledBuild.current());
-        var peers = new NodeStatusClient(layout);
+        var spec = ClusterFile.read(clusterFile);
+        var context = new NodeContext(spec, spec.machine(name), InstalledBuild.current());
+        var statusClient = new NodeStatusClient(spec);
         var daemons = new EnumMap<DaemonRole, DaemonSupervisor>(DaemonRole.class);
-        for (var role : layout.rolesOf(site.machine())) {
-            daemons.put(role, new DaemonSupervisor(site, role, daemon(role, site, peers)));
+        for (var role : spec.rolesOf(context.machine())) {
+            daemons.put(role, new DaemonSupervisor(context, role, daemon(role, context, statusClient)));
         }
 
         // Holding the port proves that no other supervisor runs here, so what is left are a dead one's orphans.
-        var server = NodeStatusServer.bind(site, daemons);
-        var processes = new MachineProcesses(site.folders());
+        var server = NodeStatusServer.bind(context, daemons);
+        var processes = new MachineProcesses(context.folders());
         processes.kill(role -> role != DaemonRole.NODE);
         server.start();
 
         var threads = new ArrayList<Thread>();
-        daemons.forEach((role, supervision) -> threads.add(new Thread(supervision, role.toString())));
+        daemons.forEach((role, supervisor) -> threads.add(new Thread(supervisor, role.toString())));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(threads, processes)));
         for (var thread : threads) {
             thread.setUncaughtExceptionHandler((any, error) -> {
@@ -57,7 +57,7 @@ public final class ClusterNode {
             thread.start();
         }
         try {
-            new ClassDataArchive(site).ensure();
+            new ClassDataArchive(context).ensure();
         } catch (IOException readOnly) {
             System.err.println("executors will start more slowly, for want of a class archive: " + readOnly);
         }
@@ -73,16 +73,16 @@ public final class ClusterNode {
         }
     }
 
-    private static Daemon daemon(DaemonRole role, NodeContext site, NodeStatusClient peers) {
+    private static Daemon daemon(DaemonRole role, NodeContext context, NodeStatusClient statusClient) {
         return switch (role) {
-            case ZOOKEEPER -> new ZooKeeperDaemon(site, peers);
-            case JOURNAL -> new JournalDaemon(site, peers);
-            case NAMENODE -> new NameNodeDaemon(site, peers);
-            case FAILOVER -> new FailoverDaemon(site, peers);
-            case DATANODE -> new DataNodeDaemon(site, peers);
-            case MASTER -> new MasterDaemon(site, peers);
-            case WORKER -> new WorkerDaemon(site, peers);
-            case GATEWAY -> new GatewayDaemon(site, peers);
+            case ZOOKEEPER -> new ZooKeeperDaemon(context, statusClient);
+            case JOURNAL -> new JournalDaemon(context, statusClient);
+            case NAMENODE -> new NameNodeDaemon(context, statusClient);
+            case FAILOVER -> new FailoverDaemon(context, statusClient);
+            case DATANODE -> new DataNodeDaemon(context, statusClient);
+            case MASTER -> new MasterDaemon(context, statusClient);
+            case WORKER -> new WorkerDaemon(context, statusClient);
+            case GATEWAY -> new GatewayDaemon(context, statusClient);
             case NODE, EXECUTOR, ARCHIVER -> throw new IllegalArgumentException(role + " is not supervised by a node");
         };
     }

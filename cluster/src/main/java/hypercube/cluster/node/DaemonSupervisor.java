@@ -28,23 +28,23 @@ final class DaemonSupervisor implements Runnable {
     /** Fewer deaths in a row are no loop: a leader may resign by exiting, and a query may crash a gateway twice. */
     private static final int DEATHS_OF_A_LOOP = 3;
 
-    private final NodeContext site;
+    private final NodeContext context;
     private final DaemonRole role;
     private final Daemon daemon;
-    private final Duration pulse;
+    private final Duration pollInterval;
     private final Duration patience;
     private final CrashLoopDetector deaths;
     private volatile DaemonHealth health =
             DaemonHealth.of(DaemonHealth.State.WAITING, "its supervisor has just started");
 
-    DaemonSupervisor(NodeContext site, DaemonRole role, Daemon daemon) {
-        this.site = site;
+    DaemonSupervisor(NodeContext context, DaemonRole role, Daemon daemon) {
+        this.context = context;
         this.role = role;
         this.daemon = daemon;
-        this.patience = site.layout().patience();
+        this.patience = context.spec().patience();
         this.deaths = new CrashLoopDetector(role, DEATHS_OF_A_LOOP, patience.multipliedBy(3));
         boolean many = role == DaemonRole.WORKER || role == DaemonRole.DATANODE;
-        this.pulse = many ? site.layout().pulse() : Duration.ofMillis(250);
+        this.pollInterval = many ? context.spec().pollInterval() : Duration.ofMillis(250);
     }
 
     Daemon daemon() {
@@ -65,14 +65,14 @@ final class DaemonSupervisor implements Runnable {
             for (int failures = 0; ; ) {
                 try {
                     failures = runOnce() ? 0 : failures + 1;
-                } catch (NotReadyException notYet) {
-                    become(DaemonHealth.of(DaemonHealth.State.WAITING, notYet.getMessage()));
+                } catch (NotReadyException notReady) {
+                    become(DaemonHealth.of(DaemonHealth.State.WAITING, notReady.getMessage()));
                     failures = 0;
                 } catch (IOException | RuntimeException trouble) {
                     become(DaemonHealth.of(DaemonHealth.State.WAITING, trouble.toString()));
                     failures++;
                 }
-                Thread.sleep(Math.min(pulse.toMillis() << Math.min(failures, 10), patience.toMillis() / 2));
+                Thread.sleep(Math.min(pollInterval.toMillis() << Math.min(failures, 10), patience.toMillis() / 2));
             }
         } catch (InterruptedException stopping) {
             Thread.currentThread().interrupt();
@@ -82,8 +82,8 @@ final class DaemonSupervisor implements Runnable {
     /** Returns when the daemon and its children are gone, and says whether it ever answered. */
     private boolean runOnce() throws NotReadyException, IOException, InterruptedException {
         var launch = daemon.prepare();
-        new DaemonConfigFolder(site, role).write();
-        var log = LogTailer.fromEnd(site.folders().log(role));
+        new DaemonConfigFolder(context, role).write();
+        var log = LogTailer.fromEnd(context.folders().log(role));
         var process = launch.start();
         try {
             daemon.started(process);
@@ -94,7 +94,7 @@ final class DaemonSupervisor implements Runnable {
             var cause = log.causeOfDeath(process.waitFor());
             deaths.died(cause);
             become(DaemonHealth.of(DaemonHealth.State.WAITING, cause));
-            new MachineProcesses(site.folders())
+            new MachineProcesses(context.folders())
                     .kill(other -> other == role || role == DaemonRole.WORKER && other == DaemonRole.EXECUTOR);
         }
     }
@@ -105,7 +105,7 @@ final class DaemonSupervisor implements Runnable {
         long silentNanos = 0;
         while (silentNanos < patience.multipliedBy(answered ? 3 : 30).toNanos()) {
             long began = System.nanoTime();
-            long pauseMillis = pulse.toMillis() * (health.state() == DaemonHealth.State.UP ? CALM : 1);
+            long pauseMillis = pollInterval.toMillis() * (health.state() == DaemonHealth.State.UP ? CALM : 1);
             if (process.waitFor(pauseMillis, TimeUnit.MILLISECONDS)) {
                 break;
             }
@@ -135,7 +135,7 @@ final class DaemonSupervisor implements Runnable {
     }
 
     private void trimLog() {
-        var log = site.folders().log(role);
+        var log = context.folders().log(role);
         if (log.toFile().length() > LARGEST_LOG_BYTES) {
             try (var file = FileChannel.open(log, StandardOpenOption.WRITE)) {
                 try {

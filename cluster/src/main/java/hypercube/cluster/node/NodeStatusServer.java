@@ -28,64 +28,68 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 
-/** Answers {@link NodeStatusClient}. It tells how things are, and takes just one order: to found a cluster on empty disks. */
+/**
+ * Answers {@link NodeStatusClient}. It tells how things are, and takes just one command: to create a new cluster on
+ * empty disks.
+ */
 final class NodeStatusServer {
     private static final int THREADS = 8;
     private static final int BACKLOG = 4096;
 
-    private final NodeContext site;
+    private final NodeContext context;
     private final Map<DaemonRole, DaemonSupervisor> daemons;
     private final HttpServer server;
     private final byte[] password;
 
-    private NodeStatusServer(NodeContext site, Map<DaemonRole, DaemonSupervisor> daemons, HttpServer server) {
-        this.site = site;
+    private NodeStatusServer(NodeContext context, Map<DaemonRole, DaemonSupervisor> daemons, HttpServer server) {
+        this.context = context;
         this.daemons = daemons;
         this.server = server;
-        this.password = NodeStatusClient.password(site.layout()).getBytes(UTF_8);
+        this.password = NodeStatusClient.password(context.spec()).getBytes(UTF_8);
     }
 
-    static NodeStatusServer bind(NodeContext site, Map<DaemonRole, DaemonSupervisor> daemons) {
+    static NodeStatusServer bind(NodeContext context, Map<DaemonRole, DaemonSupervisor> daemons) {
         System.setProperty("sun.net.httpserver.nodelay", "true");
         // A caller that freezes in mid-request must not keep a thread.
         System.setProperty(
                 "sun.net.httpserver.maxReqTime",
-                Long.toString(site.layout().patience().toSeconds()));
-        var address =
-                new InetSocketAddress(site.machine().address(), site.layout().port(Port.NODE));
-        var other = new InetSocketAddress(site.others(DaemonRole.JOURNAL).get(0).address(), 0);
+                Long.toString(context.spec().patience().toSeconds()));
+        var address = new InetSocketAddress(
+                context.machine().address(), context.spec().port(Port.NODE));
+        var other =
+                new InetSocketAddress(context.others(DaemonRole.JOURNAL).get(0).address(), 0);
         if (!address.isUnresolved()
                 && address.getAddress().isLoopbackAddress()
                 && !other.isUnresolved()
                 && !other.getAddress().isLoopbackAddress()) {
             throw ClusterUsageException.of(
                     "here %s means %s, which other machines cannot reach. Mend /etc/hosts, or list 'addresses' in the cluster file",
-                    site.machine().address(), address.getAddress().getHostAddress());
+                    context.machine().address(), address.getAddress().getHostAddress());
         }
         try {
-            return new NodeStatusServer(site, daemons, HttpServer.create(address, BACKLOG));
+            return new NodeStatusServer(context, daemons, HttpServer.create(address, BACKLOG));
         } catch (IOException refused) {
             throw ClusterUsageException.of(
                     "cannot listen on %s (%s). Is this machine %s, and is its node not running already?",
-                    site.endpoint(Port.NODE), refused.getMessage(), site.machine());
+                    context.endpoint(Port.NODE), refused.getMessage(), context.machine());
         }
     }
 
     void start() {
         answer("GET", "report", this::report);
         answer("POST", "found", this::found);
-        var layout = site.layout();
-        var witness = new HostProbe(layout.port(Port.NODE), layout.patience().dividedBy(5));
-        answer("GET", "silence/", name -> witness.isSilent(layout.machine(name).address()));
-        daemons.forEach((role, supervision) -> {
-            answer("GET", "health/" + role, supervision::health);
-            answer("GET", "member/" + role, () -> member(supervision));
-            if (supervision.daemon() instanceof MasterDaemon master) {
+        var spec = context.spec();
+        var hostProbe = new HostProbe(spec.port(Port.NODE), spec.patience().dividedBy(5));
+        answer("GET", "silence/", name -> hostProbe.isSilent(spec.machine(name).address()));
+        daemons.forEach((role, supervisor) -> {
+            answer("GET", "health/" + role, supervisor::health);
+            answer("GET", "member/" + role, () -> member(supervisor));
+            if (supervisor.daemon() instanceof MasterDaemon master) {
                 answer(
                         "GET",
                         "enrolment/",
-                        name -> master.enrolment(site.layout().machine(name)).orElse(null));
-            } else if (supervision.daemon() instanceof GatewayDaemon gateway) {
+                        name -> master.enrolment(context.spec().machine(name)).orElse(null));
+            } else if (supervisor.daemon() instanceof GatewayDaemon gateway) {
                 answer(
                         "GET",
                         SupervisorClient.PATH,
@@ -98,25 +102,25 @@ final class NodeStatusServer {
 
     private NodeReport report() throws IOException {
         var health = new EnumMap<DaemonRole, DaemonHealth>(DaemonRole.class);
-        daemons.forEach((role, supervision) -> health.put(role, supervision.health()));
-        var processes = new ArrayList<>(new MachineProcesses(site.folders()).list());
+        daemons.forEach((role, supervisor) -> health.put(role, supervisor.health()));
+        var processes = new ArrayList<>(new MachineProcesses(context.folders()).list());
         processes.removeIf(process -> process.role() == DaemonRole.NODE || process.role() == DaemonRole.ARCHIVER);
         processes.add(
                 0,
                 new RunningProcess(
                         DaemonRole.NODE,
                         ProcessHandle.current().pid(),
-                        site.folders().root().toString()));
+                        context.folders().root().toString()));
         var crashLoops =
                 daemons.values().stream().flatMap(DaemonSupervisor::crashLoops).toList();
         return new NodeReport(health, processes, crashLoops, formatted());
     }
 
-    private QuorumMember member(DaemonSupervisor supervision) throws IOException {
+    private QuorumMember member(DaemonSupervisor supervisor) throws IOException {
         return new QuorumMember(
-                site.machine().name(),
-                supervision.health(),
-                supervision.daemon().replica().orElse(null));
+                context.machine().name(),
+                supervisor.health(),
+                supervisor.daemon().replica().orElse(null));
     }
 
     private boolean formatted() throws IOException {
@@ -134,7 +138,7 @@ final class NodeStatusServer {
         if (formatted()) {
             return null;
         }
-        daemons.values().forEach(supervision -> supervision.daemon().found());
+        daemons.values().forEach(supervisor -> supervisor.daemon().found());
         return true;
     }
 

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Who is up and who leads. {@code reports} lacks the machines of which nothing is known. */
-public record ClusterStatus(ClusterSpec layout, Map<Machine, NodeReport> reports) {
+public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) {
     private static final DaemonHealth UNKNOWN =
             DaemonHealth.of(DaemonHealth.State.SILENT, "its supervisor does not answer");
     private static final int MOST_PROBLEMS_SHOWN = 12;
@@ -32,10 +32,10 @@ public record ClusterStatus(ClusterSpec layout, Map<Machine, NodeReport> reports
 
     public List<String> problems() {
         var problems = new ArrayList<String>();
-        for (var machine : layout.machines()) {
+        for (var machine : spec.machines()) {
             var report = reports.get(machine);
             if (report == null
-                    || report.daemons().isEmpty() && !layout.rolesOf(machine).isEmpty()) {
+                    || report.daemons().isEmpty() && !spec.rolesOf(machine).isEmpty()) {
                 problems.add(machine + (report == null ? " is down or out of reach" : "'s supervisor does not answer"));
                 continue;
             }
@@ -85,7 +85,7 @@ public record ClusterStatus(ClusterSpec layout, Map<Machine, NodeReport> reports
         var fields = new LinkedHashMap<String, Object>();
         fields.put("ready", ready());
         fields.put("whole", whole());
-        fields.put("gateways", layout.gatewayUrls());
+        fields.put("gateways", spec.gatewayUrls());
         fields.put("problems", problems());
         fields.put("processes", processes);
         return fields;
@@ -94,19 +94,19 @@ public record ClusterStatus(ClusterSpec layout, Map<Machine, NodeReport> reports
     public String text() {
         var lines = new ArrayList<String>();
         lines.add("%s: %d of %d machines are up."
-                .formatted(verdict(), reports.size(), layout.machines().size()));
+                .formatted(verdict(), reports.size(), spec.machines().size()));
         lines.add("");
         lines.add("%-10s %9s  %s".formatted("role", "up", "leader"));
         for (var role : DaemonRole.values()) {
-            if (!layout.with(role).isEmpty()) {
+            if (!spec.with(role).isEmpty()) {
                 var up = count(role, DaemonHealth::serves) + "/"
-                        + layout.with(role).size();
+                        + spec.with(role).size();
                 lines.add("%-10s %9s  %s".formatted(role, up, leaders(role)).stripTrailing());
             }
         }
         lines.add("%-10s %9d".formatted(DaemonRole.EXECUTOR, executors()));
         lines.add("");
-        lines.add("Gateways: " + String.join("  ", layout.gatewayUrls()));
+        lines.add("Gateways: " + String.join("  ", spec.gatewayUrls()));
         var problems = problems();
         problems.stream().limit(MOST_PROBLEMS_SHOWN).forEach(problem -> lines.add("! " + problem));
         if (problems.size() > MOST_PROBLEMS_SHOWN) {

@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 public final class NodeStatusClient {
     public static final String PASSWORD_HEADER = SupervisorClient.PASSWORD_HEADER;
 
-    private final ClusterSpec layout;
+    private final ClusterSpec spec;
     private final HttpRequests http;
     private final ExecutorService askers = Executors.newCachedThreadPool(task -> {
         var thread = new Thread(task, "ask-peer");
@@ -27,14 +27,14 @@ public final class NodeStatusClient {
         return thread;
     });
 
-    public NodeStatusClient(ClusterSpec layout) {
-        this.layout = layout;
-        this.http = new HttpRequests(layout.patience().dividedBy(4), Map.of(PASSWORD_HEADER, password(layout)));
+    public NodeStatusClient(ClusterSpec spec) {
+        this.spec = spec;
+        this.http = new HttpRequests(spec.patience().dividedBy(4), Map.of(PASSWORD_HEADER, password(spec)));
     }
 
     /** What supervisors show each other; empty in a cluster without secrets. */
-    public static String password(ClusterSpec layout) {
-        return layout.secrets().map(secrets -> secrets.password("node")).orElse("");
+    public static String password(ClusterSpec spec) {
+        return spec.secrets().map(secrets -> secrets.password("node")).orElse("");
     }
 
     public Map<Machine, NodeReport> reports(List<Machine> machines) {
@@ -42,7 +42,7 @@ public final class NodeStatusClient {
     }
 
     public Map<Machine, DaemonHealth> health(DaemonRole role) {
-        return ask(layout.with(role), "GET", "health/" + role, DaemonHealth.class);
+        return ask(spec.with(role), "GET", "health/" + role, DaemonHealth.class);
     }
 
     public long count(DaemonRole role, Predicate<DaemonHealth> condition) {
@@ -60,7 +60,7 @@ public final class NodeStatusClient {
 
     /** Empty while no master leads. */
     public Optional<MasterRegistration> enrolment(Machine machine) {
-        return ask(layout.with(DaemonRole.MASTER), "GET", "enrolment/" + machine.name(), MasterRegistration.class)
+        return ask(spec.with(DaemonRole.MASTER), "GET", "enrolment/" + machine.name(), MasterRegistration.class)
                 .values()
                 .stream()
                 .findFirst();
@@ -68,7 +68,7 @@ public final class NodeStatusClient {
 
     /** Whether the other coordinators find a machine silent too: some say so, and none denies it. */
     public boolean confirmSilence(Machine suspect, Machine accuser) {
-        var others = layout.with(DaemonRole.ZOOKEEPER).stream()
+        var others = spec.with(DaemonRole.ZOOKEEPER).stream()
                 .filter(machine -> !machine.equals(suspect) && !machine.equals(accuser))
                 .toList();
         var opinions = ask(others, "GET", "silence/" + suspect.name(), Boolean.class);
@@ -83,7 +83,7 @@ public final class NodeStatusClient {
     private <T> Map<Machine, T> ask(List<Machine> machines, String method, String question, Class<T> type) {
         var asked = new LinkedHashMap<Machine, CompletableFuture<Optional<T>>>();
         for (var machine : machines) {
-            var url = layout.endpoint(machine, Port.NODE) + "/" + question;
+            var url = spec.endpoint(machine, Port.NODE) + "/" + question;
             asked.put(machine, CompletableFuture.supplyAsync(() -> ask(method, url, type), askers));
         }
         var answers = new LinkedHashMap<Machine, T>();

@@ -15,7 +15,10 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Reads the one file that describes a cluster, and refuses a layout in which any one machine would be needed. */
+/**
+ * Reads the one file that describes a cluster, and refuses a cluster that could not survive the loss of any one
+ * machine.
+ */
 public final class ClusterFile {
     private final ClusterFileEntries entries;
     private final Path folder;
@@ -38,14 +41,14 @@ public final class ClusterFile {
 
     /** Relative paths in {@code text} start from {@code folder}. */
     public static ClusterSpec parse(String text, Path folder) {
-        return new ClusterFile(text, folder).layout();
+        return new ClusterFile(text, folder).spec();
     }
 
-    private ClusterSpec layout() {
+    private ClusterSpec spec() {
         readMachines();
         var data = path("data").orElse(Path.of("/var/lib/hypercube"));
         var secrets = path("secrets").orElse(folder.resolve("secrets"));
-        var layout = new ClusterSpec(
+        var spec = new ClusterSpec(
                 List.copyOf(machines.values()),
                 roles(),
                 ports(),
@@ -64,7 +67,7 @@ public final class ClusterFile {
                 sparkSettings(),
                 hadoopSettings());
         entries.requireAllTaken();
-        return layout;
+        return spec;
     }
 
     private void readMachines() {

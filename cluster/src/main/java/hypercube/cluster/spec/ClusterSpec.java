@@ -81,7 +81,7 @@ public record ClusterSpec(
     }
 
     /** How often to look at something that is about to change. A large cluster asks its few leaders less often. */
-    public Duration pulse() {
+    public Duration pollInterval() {
         return Duration.ofMillis(250 + 3L * machines.size());
     }
 }

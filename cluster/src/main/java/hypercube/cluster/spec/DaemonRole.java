@@ -3,7 +3,7 @@ package hypercube.cluster.spec;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
-/** What a process is for. */
+/** The role of one of a machine's processes. */
 public enum DaemonRole {
     /** Supervises the other processes of its machine. */
     NODE,

@@ -26,10 +26,10 @@ class HdfsConnectionMonitorTest {
     private final ServerSocket dataNode = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
 
     @AutoClose
-    private final ServerSocket witness = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+    private final ServerSocket hostProbe = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
 
     private final HdfsConnectionMonitor connections = new HdfsConnectionMonitor(
-            Map.of(dataNode.getLocalPort(), TIMEOUT.dividedBy(5)), new HostProbe(witness.getLocalPort(), TIMEOUT));
+            Map.of(dataNode.getLocalPort(), TIMEOUT.dividedBy(5)), new HostProbe(hostProbe.getLocalPort(), TIMEOUT));
 
     HdfsConnectionMonitorTest() throws IOException {}
 
@@ -49,7 +49,7 @@ class HdfsConnectionMonitorTest {
 
     @Test
     void aSlowDataNodeOnALivingMachineIsWaitedFor() throws IOException {
-        witness.close();
+        hostProbe.close();
         var in = NetUtils.getInputStream(connect(), 5 * TIMEOUT.toMillis());
         assertThrows(SocketTimeoutException.class, in::read);
     }

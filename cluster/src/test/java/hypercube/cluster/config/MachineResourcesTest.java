@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 
 class MachineResourcesTest {
     private static int executorMebibytes(String machine, int cores, int mebibytes) {
-        var layout = ClusterFile.parse("machines = m[1-8]", Path.of("/"));
-        return new MachineResources(layout, layout.machine(machine), new MachineResources.Hardware(cores, mebibytes))
+        var spec = ClusterFile.parse("machines = m[1-8]", Path.of("/"));
+        return new MachineResources(spec, spec.machine(machine), new MachineResources.Hardware(cores, mebibytes))
                 .heapMebibytes(DaemonRole.EXECUTOR);
     }
 

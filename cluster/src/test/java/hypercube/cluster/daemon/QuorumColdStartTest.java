@@ -31,8 +31,8 @@ class QuorumColdStartTest {
             try {
                 rule.admit(self, List.of(others), Duration.ofSeconds(second).toNanos());
                 return second;
-            } catch (NotReadyException notYet) {
-                assertFalse(notYet.getMessage().isBlank());
+            } catch (NotReadyException notReady) {
+                assertFalse(notReady.getMessage().isBlank());
             }
         }
         return -1;

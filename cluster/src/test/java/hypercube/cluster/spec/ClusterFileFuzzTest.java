@@ -24,23 +24,22 @@ public class ClusterFileFuzzTest {
     }
 
     public static void fuzzerTestOneInput(byte[] bytes) {
-        ClusterSpec layout;
+        ClusterSpec spec;
         try {
-            layout = ClusterFile.parse(new String(bytes, StandardCharsets.UTF_8), Path.of("/etc"));
+            spec = ClusterFile.parse(new String(bytes, StandardCharsets.UTF_8), Path.of("/etc"));
         } catch (CodedException refusal) {
             assertEquals(2, refusal.code().exitCode());
             return;
         }
-        var machines = Set.copyOf(layout.machines());
-        layout.roles().forEach((role, holders) -> {
+        var machines = Set.copyOf(spec.machines());
+        spec.roles().forEach((role, holders) -> {
             int least =
                     role == DaemonRole.ZOOKEEPER || role == DaemonRole.JOURNAL || role == DaemonRole.DATANODE ? 3 : 2;
             assertTrue(Set.copyOf(holders).size() >= least && machines.containsAll(holders), role.toString());
         });
-        assertEquals(Port.values().length, Set.copyOf(layout.ports().values()).size());
-        for (var gateway : layout.with(DaemonRole.GATEWAY)) {
-            assertEquals(
-                    layout.data(), layout.folders(gateway).root().normalize().getParent());
+        assertEquals(Port.values().length, Set.copyOf(spec.ports().values()).size());
+        for (var gateway : spec.with(DaemonRole.GATEWAY)) {
+            assertEquals(spec.data(), spec.folders(gateway).root().normalize().getParent());
         }
     }
 }

@@ -17,34 +17,33 @@ class ClusterFileTest {
         return ClusterFile.parse(text, Path.of("/etc/hypercube"));
     }
 
-    private static String names(ClusterSpec layout, DaemonRole role) {
-        return layout.with(role).toString();
+    private static String names(ClusterSpec spec, DaemonRole role) {
+        return spec.with(role).toString();
     }
 
     @Test
     void oneLineDescribesAThousandSecureMachines() {
-        var layout = parse("machines = rack[1-25]-node[01-40]");
-        assertEquals(1000, layout.with(DaemonRole.WORKER).size());
-        assertEquals(1000, layout.with(DaemonRole.DATANODE).size());
-        assertEquals("rack25-node40", layout.machines().get(999).address());
-        assertEquals("[rack1-node01, rack1-node02, rack1-node03]", names(layout, DaemonRole.JOURNAL));
+        var spec = parse("machines = rack[1-25]-node[01-40]");
+        assertEquals(1000, spec.with(DaemonRole.WORKER).size());
+        assertEquals(1000, spec.with(DaemonRole.DATANODE).size());
+        assertEquals("rack25-node40", spec.machines().get(999).address());
+        assertEquals("[rack1-node01, rack1-node02, rack1-node03]", names(spec, DaemonRole.JOURNAL));
         assertEquals(
-                Path.of("/etc/hypercube/secrets"),
-                layout.secrets().orElseThrow().folder());
-        assertEquals(List.of(DaemonRole.DATANODE, DaemonRole.WORKER), layout.rolesOf(layout.machine("rack2-node07")));
+                Path.of("/etc/hypercube/secrets"), spec.secrets().orElseThrow().folder());
+        assertEquals(List.of(DaemonRole.DATANODE, DaemonRole.WORKER), spec.rolesOf(spec.machine("rack2-node07")));
     }
 
     @Test
     void theFirstGatewayIsApartFromTheOtherLeaders() {
-        var layout = parse("machines = a, b, c");
-        assertEquals("[a, b]", names(layout, DaemonRole.NAMENODE));
-        assertEquals("[a, b]", names(layout, DaemonRole.MASTER));
-        assertEquals("[c, a]", names(layout, DaemonRole.GATEWAY));
+        var spec = parse("machines = a, b, c");
+        assertEquals("[a, b]", names(spec, DaemonRole.NAMENODE));
+        assertEquals("[a, b]", names(spec, DaemonRole.MASTER));
+        assertEquals("[c, a]", names(spec, DaemonRole.GATEWAY));
     }
 
     @Test
     void whatIsWrittenWins() {
-        var layout = parse("""
+        var spec = parse("""
                 machines  = head[1-3], w[1-4]
                 addresses = 192.0.2.[1-7]
                 workers   = w[1-4]
@@ -55,13 +54,13 @@ class ClusterFileTest {
                 spark.io.compression.codec = zstd
                 dfs.replication = 4
                 """);
-        assertEquals("[w1, w2, w3, w4]", names(layout, DaemonRole.DATANODE));
-        assertEquals("sc://192.0.2.3:14000", layout.gatewayUrls().get(2));
+        assertEquals("[w1, w2, w3, w4]", names(spec, DaemonRole.DATANODE));
+        assertEquals("sc://192.0.2.3:14000", spec.gatewayUrls().get(2));
         assertEquals(
                 Path.of("/etc/hypercube/disk/w1"),
-                layout.folders(layout.machine("w1")).root());
-        assertEquals(Map.of("spark.io.compression.codec", "zstd"), layout.sparkSettings());
-        assertEquals(Map.of("dfs.replication", "4"), layout.hadoopSettings());
+                spec.folders(spec.machine("w1")).root());
+        assertEquals(Map.of("spark.io.compression.codec", "zstd"), spec.sparkSettings());
+        assertEquals(Map.of("dfs.replication", "4"), spec.hadoopSettings());
     }
 
     @ParameterizedTest

@@ -41,7 +41,7 @@ public record FunctionGuard(Function<String, CodedException> refusal) {
             timestamp_ntz_to_long timestampadd timestampdiff
             """.split("\\s+"));
 
-    /** Of the JSON and CSV functions. Each names a class, which Spark loads. */
+    /** Options of the JSON and CSV functions. Each names a class, which Spark loads. */
     private static final Set<String> CLASS_OPTIONS = Set.of("compression", "codec");
 
     /** Must come before the first session, since each starts from a copy of the built-in registry. */

@@ -16,7 +16,7 @@ import org.sparkproject.connect.protobuf.Message;
  * here. That leaves out user-defined functions, artifacts, plug-ins, streams, caching and machine learning. SQL text
  * inside a request is for {@link StatementGuard}.
  */
-public record RequestGuard(User user, ResultPathGuard places) {
+public record RequestGuard(User user, ResultPathGuard pathGuard) {
     private static final Set<String> ALLOWED = Set.of("""
             ExecutePlanRequest ExecutePlanRequest.RequestOption ReattachOptions ResultChunkingOptions Plan UserContext
             ReattachExecuteRequest ReleaseExecuteRequest ReleaseExecuteRequest.ReleaseAll
@@ -99,7 +99,7 @@ public record RequestGuard(User user, ResultPathGuard places) {
         if (!FORMATS.contains(format)) {
             throw user.forbidden("use files other than Parquet, CSV and JSON");
         }
-        paths.forEach(path -> places.check(user, path));
+        paths.forEach(path -> pathGuard.check(user, path));
         for (String option : options.keySet()) {
             if (!FILE_OPTIONS.contains(option.toLowerCase(Locale.ROOT))) {
                 throw user.forbidden("use the option " + option);

@@ -7,7 +7,7 @@ import hypercube.store.error.ErrorCode;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.Path;
 
-/** Where a user may write results and read them back: an analyst, only below their own folder. */
+/** Decides where a user may write results and read them back. An analyst may do so only below their own folder. */
 public record ResultPathGuard(Path results) {
     /** Names that mean the same to every file system and to Spark: no globs, escapes, or steps upwards. */
     private static final Pattern PLAIN = Pattern.compile("(/[\\p{L}\\p{N}_][\\p{L}\\p{N}_ .=+@-]*+)++/?");

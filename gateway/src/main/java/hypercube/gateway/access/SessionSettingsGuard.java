@@ -5,7 +5,7 @@ import java.util.Set;
 
 /** The settings that an analyst may read or change. A session also holds the cluster's secrets, so reading counts. */
 public final class SessionSettingsGuard {
-    /** A night's deadline, in milliseconds since the epoch. It is only shown, in the web UI. */
+    /** A batch's deadline, in milliseconds since the epoch. It is only shown, in the web UI. */
     public static final String DEADLINE = "spark.hypercube.deadline";
 
     private static final Set<String> CHANGEABLE = Set.of(

@@ -18,7 +18,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
-/** Two ways to a session that speaks the SQL of docs/sql.md: in this process, or at a gateway. */
+/** Opens a session that speaks the SQL of docs/sql.md, either in this process or at a gateway. */
 public final class SessionFactory {
     private SessionFactory() {}
 

@@ -18,13 +18,13 @@ import java.util.stream.Stream;
 /**
  * The addresses of a gateway's clients, kept for its successor.
  *
- * @param folder on this machine, with an empty file for each. Noting one waits for no other machine.
+ * @param folder on this machine, with an empty file for each. Adding one waits for no other machine.
  * @param copy in the store, a moment behind, for a machine that returns without its disk
  */
 record ClientAddressLog(Path folder, org.apache.hadoop.fs.Path copy) {
     private static final int MAX_COPY_BYTES = 1 << 20;
 
-    /** Returns once the note would survive a power loss. */
+    /** Returns once the entry would survive a power loss. */
     void add(InetSocketAddress client) throws IOException {
         Files.write(folder.resolve(name(client)), new byte[0]);
         try (var names = FileChannel.open(folder)) {

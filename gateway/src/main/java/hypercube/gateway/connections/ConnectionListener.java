@@ -16,13 +16,13 @@ import org.sparkproject.connect.grpc.netty.NettyServerBuilder;
 
 /** Tells {@link HalfOpenConnectionReaper} what gRPC sees of connections. */
 final class ConnectionListener extends ServerTransportFilter implements ServerInterceptor {
-    private final HalfOpenConnectionReaper callers;
+    private final HalfOpenConnectionReaper reaper;
 
-    ConnectionListener(HalfOpenConnectionReaper callers) {
-        this.callers = callers;
+    ConnectionListener(HalfOpenConnectionReaper reaper) {
+        this.reaper = reaper;
     }
 
-    /** A knock must come from the listener's own port. */
+    /** A probe must come from the listener's own port. */
     void attachTo(NettyServerBuilder server) {
         var sharedPort = Epoll.isAvailable()
                 ? UnixChannelOption.SO_REUSEPORT
@@ -33,7 +33,7 @@ final class ConnectionListener extends ServerTransportFilter implements ServerIn
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-        callers.called(client(call.getAttributes()));
+        reaper.called(client(call.getAttributes()));
         return next.startCall(call, headers);
     }
 
@@ -41,7 +41,7 @@ final class ConnectionListener extends ServerTransportFilter implements ServerIn
     @Override
     public void transportTerminated(Attributes connection) {
         if (connection != null) {
-            callers.ended(client(connection));
+            reaper.ended(client(connection));
         }
     }
 

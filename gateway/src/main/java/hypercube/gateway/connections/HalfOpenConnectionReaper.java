@@ -17,9 +17,9 @@ import org.slf4j.LoggerFactory;
 import org.sparkproject.connect.grpc.netty.NettyServerBuilder;
 
 /**
- * Who is connected, and who may wrongly believe so. A client that sends no pings would wait for its answer for ever if
- * the gateway's machine lost power, or hung up while it was cut off. Each such stray is {@link HalfOpenProbe knocked} at until
- * its machine answers: without pause for a minute, and then once a minute for a day.
+ * Resets the half-open connections of clients. A client that sends no pings would wait for its answer for ever if the
+ * gateway's machine lost power, or hung up while the client was cut off. So a {@link HalfOpenProbe} is sent to each
+ * such client until its machine answers: without pause for a minute, and then once a minute for a day.
  */
 public final class HalfOpenConnectionReaper {
     private static final Duration ROUND = Duration.ofSeconds(2);
@@ -28,7 +28,7 @@ public final class HalfOpenConnectionReaper {
     private static final int MOST_STRAYS = 4096;
 
     private final InetSocketAddress gateway;
-    private final ClientAddressLog notes;
+    private final ClientAddressLog addressLog;
     private final Duration givenUpAfter;
     private final Map<InetSocketAddress, Long> lastCallNanos = new ConcurrentHashMap<>();
     private final Map<InetSocketAddress, Integer> roundsAstray = new ConcurrentHashMap<>();
@@ -43,30 +43,35 @@ public final class HalfOpenConnectionReaper {
     public HalfOpenConnectionReaper(
             InetSocketAddress gateway, Path folder, org.apache.hadoop.fs.Path copy, Duration givenUpAfter) {
         this.gateway = gateway;
-        this.notes = new ClientAddressLog(folder, copy);
+        this.addressLog = new ClientAddressLog(folder, copy);
         this.givenUpAfter = givenUpAfter;
     }
 
-    /** All whom an earlier gateway at this address had noted are strays. */
+    /**
+     * Starts probing. Every client that an earlier gateway at this address had logged may have a half-open connection.
+     */
     public void watch(NettyServerBuilder server) {
         new ConnectionListener(this).attachTo(server);
-        attempt(() -> notes.read().forEach(this::strayed));
+        attempt(() -> addressLog.read().forEach(this::strayed));
         var threads = Executors.newScheduledThreadPool(
                 2,
                 new ThreadFactoryBuilder()
                         .setDaemon(true)
                         .setNameFormat("callers-%d")
                         .build());
-        threads.scheduleWithFixedDelay(() -> attempt(this::knock), 0, 1, TimeUnit.MILLISECONDS);
+        threads.scheduleWithFixedDelay(() -> attempt(this::probe), 0, 1, TimeUnit.MILLISECONDS);
         threads.scheduleWithFixedDelay(() -> attempt(this::copy), 0, ROUND.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    /** Before a request is served. The first on a connection waits for the disk, but a full one turns nobody away. */
+    /**
+     * To be called before a request is served. The first on a connection waits for the disk, but a full disk refuses
+     * nobody.
+     */
     void called(InetSocketAddress client) {
         lastCallNanos.compute(client, (same, earlier) -> {
             if (earlier == null) {
                 roundsAstray.remove(client);
-                attempt(() -> notes.add(client));
+                attempt(() -> addressLog.add(client));
             }
             return System.nanoTime();
         });
@@ -78,7 +83,7 @@ public final class HalfOpenConnectionReaper {
         if (last != null && System.nanoTime() - last >= givenUpAfter.toNanos()) {
             strayed(client);
         } else if (last != null) {
-            notes.remove(client);
+            addressLog.remove(client);
         }
     }
 
@@ -93,23 +98,23 @@ public final class HalfOpenConnectionReaper {
     private void forget(InetSocketAddress client) {
         roundsAstray.remove(client);
         if (!lastCallNanos.containsKey(client)) {
-            notes.remove(client);
+            addressLog.remove(client);
         }
     }
 
-    private void knock() {
-        var knocks = new HashMap<InetSocketAddress, HalfOpenProbe>();
+    private void probe() {
+        var probes = new HashMap<InetSocketAddress, HalfOpenProbe>();
         roundsAstray.replaceAll((client, rounds) -> rounds + 1);
         roundsAstray.forEach((client, rounds) -> {
             if (rounds > MOST_ROUNDS) {
                 forget(client);
             } else if (rounds < ROUNDS_A_MINUTE || rounds % ROUNDS_A_MINUTE == 0) {
-                attempt(() -> HalfOpenProbe.at(client, gateway).ifPresent(knock -> knocks.put(client, knock)));
+                attempt(() -> HalfOpenProbe.at(client, gateway).ifPresent(probe -> probes.put(client, probe)));
             }
         });
         Uninterruptibles.sleepUninterruptibly(ROUND);
-        knocks.forEach((client, knock) -> {
-            if (knock.wasAnswered()) {
+        probes.forEach((client, probe) -> {
+            if (probe.wasAnswered()) {
                 forget(client);
             }
         });
@@ -117,20 +122,20 @@ public final class HalfOpenConnectionReaper {
 
     private void copy() throws IOException {
         if (copied == null) {
-            copied = Set.copyOf(notes.readCopy());
+            copied = Set.copyOf(addressLog.readCopy());
             copied.forEach(this::strayed);
         }
         var all = new HashSet<>(lastCallNanos.keySet());
         all.addAll(roundsAstray.keySet());
         if (!all.equals(copied)) {
-            notes.writeCopy(all);
+            addressLog.writeCopy(all);
             copied = all;
         }
     }
 
-    private static void attempt(IoTask chore) {
+    private static void attempt(IoTask task) {
         try {
-            chore.run();
+            task.run();
         } catch (IOException | RuntimeException failure) {
             LoggerFactory.getLogger(HalfOpenConnectionReaper.class)
                     .warn("Cannot keep track of the clients: {}", failure.toString());

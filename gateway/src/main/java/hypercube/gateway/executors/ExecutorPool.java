@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Moves executors between gateways on demand.
  *
  * <p>An executor takes seconds to start, and holds compiled code and shared columns, so it moves only when another
- * gateway has queries, and never from under a query: that would cost the query its slack.
+ * gateway has queries, and never from under a query: that would use up the query's retry budget.
  */
 public final class ExecutorPool implements AvailableExecutors {
     private static final Duration TICK = Duration.ofMillis(200);
@@ -34,8 +34,11 @@ public final class ExecutorPool implements AvailableExecutors {
     /** Executors that nobody has held for this long are on machines that are down. */
     private static final Duration MISSING = Duration.ofSeconds(20);
 
-    /** A busy gateway that has been gone for longer leaves nothing to inherit: its clients have not come. */
-    private static final Duration BEQUEST = Duration.ofSeconds(20);
+    /**
+     * If a busy gateway has been gone for longer than this and its clients have not come, no executors are kept for
+     * them.
+     */
+    private static final Duration TAKEOVER_WINDOW = Duration.ofSeconds(20);
 
     private static final Duration REMINDER = Duration.ofSeconds(3);
 
@@ -89,11 +92,11 @@ public final class ExecutorPool implements AvailableExecutors {
         return awaitsFirstExecutor;
     }
 
-    public void start(SparkContext spark, ServerContext desk) {
+    public void start(SparkContext spark, ServerContext serverContext) {
         master = new SparkMasterClient(spark);
         Runnable tick = () -> {
             try {
-                adjust(desk);
+                adjust(serverContext);
             } catch (Exception e) {
                 LoggerFactory.getLogger(ExecutorPool.class).warn("The master does not answer: {}", e.toString());
             }
@@ -130,37 +133,39 @@ public final class ExecutorPool implements AvailableExecutors {
         expecting.set(true);
     }
 
-    private void adjust(ServerContext desk) {
+    private void adjust(ServerContext serverContext) {
         peers.ask();
         List<ExecutorDemand> others = peers.answering();
         boolean rivals = others.stream().anyMatch(ExecutorDemand::busy);
         lastRival.markIf(rivals);
-        if (expecting.getAndSet(false) || !desk.queries().live().isEmpty() || master.hasJobs()) {
+        if (expecting.getAndSet(false) || !serverContext.queries().live().isEmpty() || master.hasJobs()) {
             lastQuery.markIf(true);
             lastShared.markIf(rivals && mine.held() > 0 && lastIdle.olderThan(GAP));
         }
         observe(!lastQuery.olderThan(GAP) || !lastShared.olderThan(SHARED_GAP), others);
 
-        ExecutorQuota claim = mine.busy()
+        ExecutorQuota quota = mine.busy()
                 ? ExecutorQuota.of(mine, others, machines)
-                : rivals ? ExecutorQuota.NONE : idleClaim(others);
+                : rivals ? ExecutorQuota.NONE : idleQuota(others);
         boolean idlePeerHolds = others.stream().anyMatch(other -> !other.busy() && other.held() > 0);
-        lastPromise.markIf(limit < Math.max(1, claim.share()) || idlePeerHolds);
-        settled = mine.held() >= Math.max(1, claim.share())
+        lastPromise.markIf(limit < Math.max(1, quota.share()) || idlePeerHolds);
+        settled = mine.held() >= Math.max(1, quota.share())
                 || lastIdle.olderThan(GATHERING)
                 || lastPromise.olderThan(GATHERING)
                 || (lastArrival.after(lastIdle) || lastArrival.after(lastPromise)) && lastArrival.olderThan(ARRIVALS);
-        if (claim.limit() != limit || lastAsked.olderThan(REMINDER)) {
+        if (quota.limit() != limit || lastAsked.olderThan(REMINDER)) {
             // A master that has just taken over has forgotten the limit.
             lastAsked.markIf(true);
-            limit = master.limit(claim.limit()) ? claim.limit() : limit;
+            limit = master.limit(quota.limit()) ? quota.limit() : limit;
         }
-        shrinkTo(claim.share(), others, desk);
+        shrinkTo(quota.share(), others, serverContext);
     }
 
     /** If a busy gateway has vanished, the one that its clients will try next starts executors before they come. */
-    private ExecutorQuota idleClaim(List<ExecutorDemand> others) {
-        if (!lastRival.olderThan(BEQUEST) && peers.isFirst() && others.stream().allMatch(other -> other.held() == 0)) {
+    private ExecutorQuota idleQuota(List<ExecutorDemand> others) {
+        if (!lastRival.olderThan(TAKEOVER_WINDOW)
+                && peers.isFirst()
+                && others.stream().allMatch(other -> other.held() == 0)) {
             lastHeir.markIf(true);
             return new ExecutorQuota(machines, ExecutorQuota.UNLIMITED);
         }
@@ -179,7 +184,7 @@ public final class ExecutorPool implements AvailableExecutors {
                 Stream.concat(Stream.of(mine), others.stream()).toList();
         coresEach = Math.max(
                 1, all.stream().mapToInt(ExecutorDemand::coresEach).max().orElseThrow());
-        // A peer's word is a moment old, so an executor on the move may be counted twice.
+        // A peer's answer is a moment old, so an executor on the move may be counted twice.
         int seen = Math.min(all.stream().mapToInt(ExecutorDemand::held).sum(), Math.max(configuredMachines, held));
         awaitsFirstExecutor &= seen == 0 && limit > 0;
         boolean starting = all.stream().anyMatch(one -> one.busy() && one.held() == 0);
@@ -190,13 +195,14 @@ public final class ExecutorPool implements AvailableExecutors {
     }
 
     /** Lets the newest executors go, once no query runs. */
-    private void shrinkTo(int share, List<ExecutorDemand> others, ServerContext desk) {
+    private void shrinkTo(int share, List<ExecutorDemand> others, ServerContext serverContext) {
         lastWithinShare.markIf(mine.held() <= share);
         boolean draining = mine.held() > share
-                && drainPolicy.drains(lastWithinShare.age(), desk.admission().running(), others);
+                && drainPolicy.drains(
+                        lastWithinShare.age(), serverContext.admission().running(), others);
         if (!draining) {
-            desk.admission().resume();
-        } else if (desk.admission().pause()) {
+            serverContext.admission().resume();
+        } else if (serverContext.admission().pause()) {
             master.release(master.executors().stream()
                     .sorted(Comparator.comparing(Integer::valueOf))
                     .skip(share)

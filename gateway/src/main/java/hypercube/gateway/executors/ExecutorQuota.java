@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A busy gateway's part of the cluster. Each works it out for itself from what the others say, so none leads.
+ * A busy gateway's part of the cluster. Each works it out for itself from what the others say, so no leader is needed.
  *
  * @param share how many executors it may keep
  * @param limit how many it asks the master for
@@ -15,8 +15,8 @@ record ExecutorQuota(int share, int limit) {
     static final ExecutorQuota NONE = new ExecutorQuota(0, 0);
 
     /**
-     * Busy gateways share equally, and what does not divide stays where it is. The poorest asks without limit, so that
-     * it gets what the others let go, and any machine that joins.
+     * Busy gateways share equally, and what does not divide stays where it is. The gateway with the fewest asks without
+     * limit, so that it gets what the others let go, and any machine that joins.
      */
     static ExecutorQuota of(ExecutorDemand mine, List<ExecutorDemand> peers, int machines) {
         List<ExecutorDemand> richestFirst = Stream.concat(

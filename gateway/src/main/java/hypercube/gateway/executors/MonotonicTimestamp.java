@@ -2,7 +2,7 @@ package hypercube.gateway.executors;
 
 import java.time.Duration;
 
-/** The last time that something held, on a clock that never jumps. */
+/** The last time that some condition was true, on a clock that never jumps. */
 final class MonotonicTimestamp {
     private volatile long nanos = System.nanoTime();
 

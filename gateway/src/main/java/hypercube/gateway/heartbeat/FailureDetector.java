@@ -20,24 +20,27 @@ import org.apache.spark.api.plugin.PluginContext;
 import org.slf4j.LoggerFactory;
 
 /**
- * Dismisses an executor that has been silent for the gateway's whole patience, or for a third of it if its machine's
- * {@link HostProbe} is silent too. It needs no master for that, which may have been on the same machine.
+ * Dismisses an executor that has sent no heartbeat for the time set as the gateway's patience, or for a third of it if
+ * a {@link HostProbe} finds its machine silent too. It does not rely on Spark's master, which may have been on the same
+ * machine.
  */
 final class FailureDetector implements DriverPlugin {
-    static final ThreadFactory THREADS =
-            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("pulse-%d").build();
+    static final ThreadFactory THREADS = new ThreadFactoryBuilder()
+            .setDaemon(true)
+            .setNameFormat("heartbeat-%d")
+            .build();
 
-    private final HeartbeatTracker roll = new HeartbeatTracker();
+    private final HeartbeatTracker tracker = new HeartbeatTracker();
     private final ExecutorService askers = Executors.newCachedThreadPool(THREADS);
     private SparkMasterClient master;
-    private Optional<HostProbe> witness;
+    private Optional<HostProbe> hostProbe;
 
     @Override
     public Map<String, String> init(SparkContext spark, PluginContext context) {
         NativeCodecs.load();
         master = new SparkMasterClient(spark);
         Duration patience = GatewaySetting.PATIENCE.duration(context.conf());
-        witness = GatewaySetting.WITNESS_PORT
+        hostProbe = GatewaySetting.WITNESS_PORT
                 .find(context.conf())
                 .map(port -> new HostProbe(Integer.parseInt(port), patience.dividedBy(5)));
         Executors.newSingleThreadScheduledExecutor(THREADS)
@@ -49,26 +52,26 @@ final class FailureDetector implements DriverPlugin {
     @Override
     public Object receive(Object message) {
         return message instanceof MayLeave full
-                ? roll.othersHaveRoom(full.executor(), full.heldBytes())
-                : roll.hear((Beat) message);
+                ? tracker.othersHaveRoom(full.executor(), full.heldBytes())
+                : tracker.hear((Beat) message);
     }
 
     private void look() {
         if (master.isThere()) {
-            var look = roll.look(Set.copyOf(master.executors()));
+            var look = tracker.look(Set.copyOf(master.executors()));
             look.overdue().forEach(executor -> dismiss(executor, "it has long been silent"));
-            if (witness.isPresent()) {
+            if (hostProbe.isPresent()) {
                 look.suspects().stream()
-                        .filter(suspect -> roll.standsOut(suspect.executor()))
+                        .filter(suspect -> tracker.standsOut(suspect.executor()))
                         .forEach(suspect -> askers.execute(() -> askAbout(suspect)));
             }
         }
     }
 
     private void askAbout(Address suspect) {
-        boolean silent = witness.orElseThrow().isSilent(suspect.host());
-        boolean gone = silent || witness.orElseThrow().refuses(suspect.host(), suspect.port());
-        if (gone && roll.standsOut(suspect.executor())) {
+        boolean silent = hostProbe.orElseThrow().isSilent(suspect.host());
+        boolean gone = silent || hostProbe.orElseThrow().refuses(suspect.host(), suspect.port());
+        if (gone && tracker.standsOut(suspect.executor())) {
             dismiss(suspect.executor(), silent ? "its whole machine is silent" : "it no longer listens on its machine");
         }
     }
@@ -76,7 +79,7 @@ final class FailureDetector implements DriverPlugin {
     private void dismiss(String executor, String why) {
         LoggerFactory.getLogger(FailureDetector.class).warn("Executor {} is given up: {}", executor, why);
         master.giveUp(executor, why);
-        roll.dismiss(executor).forEach(Address::hangUp);
+        tracker.dismiss(executor).forEach(Address::hangUp);
         // One that hangs cannot stop itself, and its machine is to get another.
         master.kill(executor);
     }

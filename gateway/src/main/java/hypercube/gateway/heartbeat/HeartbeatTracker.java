@@ -10,8 +10,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Who has been heard, and what follows from that. Silence is counted in looks and not by a clock, so that a gateway
- * which was frozen, or whose clock has jumped, blames no executor.
+ * Tracks the executors' heartbeats, and says which executors are suspect or lost. Silence is counted in periodic
+ * checks, called looks, and not by a clock, so that a gateway which was frozen, or whose clock has jumped, blames no
+ * executor.
  */
 final class HeartbeatTracker {
     /** The gateway's patience, in looks. */
@@ -60,7 +61,7 @@ final class HeartbeatTracker {
                 && silent <= Math.max(1, silentLooks.size() / 4);
     }
 
-    /** Returns where it was, unless it had never been heard. */
+    /** Forgets the executor and returns its address, unless it had never sent a heartbeat. */
     synchronized List<Address> dismiss(String executor) {
         silentLooks.remove(executor);
         Beat last = latest.remove(executor);

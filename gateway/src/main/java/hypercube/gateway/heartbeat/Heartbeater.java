@@ -19,7 +19,10 @@ import org.apache.spark.api.plugin.PluginContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An executor's side of the {@link FailureDetector}: it shows that it lives, hears who does not, and leaves if it cannot write. */
+/**
+ * An executor's side of the {@link FailureDetector}: it sends heartbeats, learns which executors were dismissed, and
+ * exits if it cannot write to its disk.
+ */
 final class Heartbeater implements ExecutorPlugin {
     private static final Logger LOG = LoggerFactory.getLogger(Heartbeater.class);
 

@@ -14,7 +14,7 @@ import java.time.Duration;
  * Tells a lost machine from a busy process, by asking another process there that is never busy: any small web server.
  *
  * <p>A process may say nothing for many seconds while it collects garbage or waits for its disk, so time-outs must be
- * long. With a witness they need not be waited out.
+ * long. With this probe they need not be waited out.
  */
 public record HostProbe(int port, Duration timeout) {
     private static final byte[] QUESTION = "HEAD / HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.US_ASCII);

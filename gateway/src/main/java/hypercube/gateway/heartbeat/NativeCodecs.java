@@ -8,7 +8,7 @@ import org.xerial.snappy.Snappy;
  * full at that moment, they fail for the rest of the process's life, and do not say why.
  */
 final class NativeCodecs {
-    /** Far more than they take. */
+    /** Far more disk space than the libraries take. */
     static final long ROOM_BYTES = 16 << 20;
 
     private NativeCodecs() {}

@@ -44,7 +44,7 @@ public final class SparkInternals {
         }
     }
 
-    /** A command would also be run. */
+    /** Analyses a query. Do not pass a command, since Spark would also run it. */
     public static Dataset<Row> analyse(SparkSession session, LogicalPlan parsed) {
         return Dataset.ofRows(session, parsed);
     }

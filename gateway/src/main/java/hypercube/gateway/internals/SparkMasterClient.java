@@ -12,7 +12,7 @@ import scala.jdk.javaapi.CollectionConverters;
 
 /** This driver's dealings with its executors, and with Spark's standalone master, which starts and stops them. */
 public record SparkMasterClient(SparkContext spark) {
-    /** Not while the driver is starting. */
+    /** False while the driver is still starting. */
     public boolean isThere() {
         return spark.schedulerBackend() instanceof CoarseGrainedSchedulerBackend;
     }

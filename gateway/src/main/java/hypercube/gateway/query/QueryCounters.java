@@ -3,7 +3,7 @@ package hypercube.gateway.query;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** What has ended since the gateway started, as Prometheus' counters. */
+/** Counts the queries that have ended since the gateway started, as Prometheus' counters. */
 public final class QueryCounters {
     private static final double[] BUCKET_SECONDS = {0.1, 0.3, 1, 3, 10, 30, 100, 300, 1000, 3000};
 

@@ -27,7 +27,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.classic.SparkSession;
 
-/** A query's way through the gateway: it arrives, waits for workers and for its turn, runs, and ends. */
+/** Takes one query through the gateway: it arrives, waits for workers and for its turn, runs, and ends. */
 public final class QueryLifecycle {
     private static final String JOB_GROUP = "hypercube-";
     private static final String POOL = "spark.scheduler.pool";
@@ -37,7 +37,7 @@ public final class QueryLifecycle {
     private static final List<String> JOB_PROPERTIES = List.of(
             "spark.jobGroup.id", "spark.job.description", "spark.job.interruptOnCancel", POOL, ServerContext.CALLER);
 
-    private final ServerContext desk;
+    private final ServerContext serverContext;
     private final TrackedQuery query;
     private final SparkSession session;
     private final SparkContext spark;
@@ -46,16 +46,16 @@ public final class QueryLifecycle {
     private final Map<String, String> outerProperties = new HashMap<>();
 
     private Admission.Ticket ticket;
-    private QueryStats watch;
+    private QueryStats stats;
     private ScopeHandle scope;
-    private Optional<VersionPin> hold = Optional.empty();
+    private Optional<VersionPin> pin = Optional.empty();
 
-    public QueryLifecycle(ServerContext desk, SparkSession session, QuerySubmission request) {
-        this.desk = desk;
+    public QueryLifecycle(ServerContext serverContext, SparkSession session, QuerySubmission request) {
+        this.serverContext = serverContext;
         this.query = new TrackedQuery(request, session.sessionUUID(), deadlineOf(session));
         this.session = session;
         this.spark = session.sparkContext();
-        desk.queries().add(query);
+        serverContext.queries().add(query);
     }
 
     /** Whether this thread works for a query that has been admitted, or needs no admission. */
@@ -78,18 +78,18 @@ public final class QueryLifecycle {
     }
 
     /** Settles the request's version, if that is still to be done, and keeps it from expiry until the query ends. */
-    public void holdVersion() {
-        hold = VersionCatalog.of(session).hold(session);
-        hold.ifPresent(held -> query.note("version", held.version().number()));
+    public void pinVersion() {
+        pin = VersionCatalog.of(session).pin(session);
+        pin.ifPresent(held -> query.note("version", held.version().number()));
     }
 
-    /** Holds the version, and has all that the work plans read it. */
+    /** Pins the version, and has all that the work plans read it. */
     public <T> T onOneVersion(Callable<T> work) throws Exception {
-        holdVersion();
-        if (hold.isEmpty()) {
+        pinVersion();
+        if (pin.isEmpty()) {
             return work.call();
         }
-        return VersionCatalog.reading(hold.get(), () -> {
+        return VersionCatalog.reading(pin.get(), () -> {
             try {
                 return work.call();
             } catch (Exception e) {
@@ -101,17 +101,17 @@ public final class QueryLifecycle {
     /** Waits, within bounds, until the query may run. From then on, this thread's jobs are the query's. */
     public void admit() throws InterruptedException {
         QuerySubmission request = query.request();
-        ticket = desk.admission().enter(request.user(), request.group());
+        ticket = serverContext.admission().enter(request.user(), request.group());
         int pool = awaitTurn();
         awaitWorkers();
-        desk.audit().started(query);
+        serverContext.audit().started(query);
         JOB_PROPERTIES.forEach(name -> outerProperties.put(name, spark.getLocalProperty(name)));
         spark.setJobGroup(jobGroup, request.group() + ": " + request.text(), true);
         spark.setLocalProperty(POOL, "share-" + pool);
         spark.setLocalProperty(ServerContext.CALLER, request.user().name());
         scope = Hypercube.scope(session);
-        watch = Hypercube.watch(session, query::estimated);
-        query.start(watch, new StageProgress(new JavaSparkContext(spark).statusTracker(), jobGroup));
+        stats = Hypercube.watch(session, query::estimated);
+        query.start(stats, new StageProgress(new JavaSparkContext(spark).statusTracker(), jobGroup));
         cancelWhenStopped(query, spark, jobGroup);
     }
 
@@ -150,22 +150,23 @@ public final class QueryLifecycle {
 
     private int awaitTurn() throws InterruptedException {
         CompletableFuture<Integer> turn = ticket.turn();
-        Duration wait = GatewaySetting.QUEUE_WAIT.duration(desk.conf());
+        Duration wait = GatewaySetting.QUEUE_WAIT.duration(serverContext.conf());
         var moved = new CountDownLatch(1);
         CompletableFuture.anyOf(turn, query.stopped()).thenRun(moved::countDown);
         if (!moved.await(wait.toMillis(), TimeUnit.MILLISECONDS)) {
             throw new CodedException(
                     ErrorCode.LIMIT_REACHED,
                     "The query waited %d s for its turn, behind %d running. Try later."
-                            .formatted(wait.toSeconds(), desk.admission().running()));
+                            .formatted(
+                                    wait.toSeconds(), serverContext.admission().running()));
         }
         query.failIfStopped();
         return turn.join();
     }
 
-    /** The desk stops every query if workers stay too few, which bounds this wait. */
+    /** The {@link ServerContext} stops every query if workers stay too few, which bounds this wait. */
     private void awaitWorkers() throws InterruptedException {
-        while (!desk.enoughWorkers() || !desk.workers().settled()) {
+        while (!serverContext.enoughWorkers() || !serverContext.workers().settled()) {
             query.failIfStopped();
             Thread.sleep(POLL_MILLIS);
         }
@@ -173,20 +174,20 @@ public final class QueryLifecycle {
 
     private void end(Optional<CodedFailure> outcome) {
         try {
-            if (watch != null) {
-                watch.close();
+            if (stats != null) {
+                stats.close();
                 scope.close();
                 outerProperties.forEach(spark::setLocalProperty);
             }
             query.end(outcome);
         } finally {
-            desk.queries().retire(query);
+            serverContext.queries().retire(query);
             if (ticket != null) {
                 ticket.close();
             }
         }
-        hold.ifPresent(VersionPin::close);
-        desk.totals().add(query);
-        desk.audit().ended(query);
+        pin.ifPresent(VersionPin::close);
+        serverContext.totals().add(query);
+        serverContext.audit().ended(query);
     }
 }

@@ -3,7 +3,7 @@ package hypercube.gateway.query;
 import hypercube.gateway.access.User;
 
 /**
- * Who asks for what.
+ * A query or load as it was submitted: who asks, and for what.
  *
  * @param id unique among the user's queries
  * @param group those who get one fair share together: the user, or the analyst for whom an operator runs a query

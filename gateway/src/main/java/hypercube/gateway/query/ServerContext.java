@@ -32,7 +32,9 @@ public final class ServerContext {
 
     static final Logger LOG = LoggerFactory.getLogger(ServerContext.class);
 
-    /** Spark creates catalogs and rules by class name, so they find the desk here. A JVM has one driver at a time. */
+    /**
+     * Spark creates catalogs and rules by class name, so they find the context here. A JVM has one driver at a time.
+     */
     private static volatile ServerContext current;
 
     private final SparkContext spark;
@@ -45,7 +47,10 @@ public final class ServerContext {
     private final QueryCounters totals = new QueryCounters();
     private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
             3,
-            new ThreadFactoryBuilder().setDaemon(true).setNameFormat("desk-%d").build());
+            new ThreadFactoryBuilder()
+                    .setDaemon(true)
+                    .setNameFormat("server-context-%d")
+                    .build());
     private long enoughWorkersNanos = System.nanoTime();
 
     private interface PeriodicTask {
@@ -67,12 +72,13 @@ public final class ServerContext {
     /** @param users none if every client is trusted as an operator */
     public static ServerContext open(SparkContext spark, AvailableExecutors workers, Optional<UserRegistry> users) {
         try {
-            var desk = new ServerContext(spark, workers, users);
-            desk.every(Duration.ofMillis(500), desk::stopOverdue);
-            desk.every(Duration.ofHours(1), () -> desk.spool().sweep());
-            users.ifPresent(known -> desk.every(Duration.ofSeconds(1), known::refresh));
-            current = desk;
-            return desk;
+            var serverContext = new ServerContext(spark, workers, users);
+            serverContext.every(Duration.ofMillis(500), serverContext::stopOverdue);
+            serverContext.every(
+                    Duration.ofHours(1), () -> serverContext.transferArea().sweep());
+            users.ifPresent(known -> serverContext.every(Duration.ofSeconds(1), known::refresh));
+            current = serverContext;
+            return serverContext;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -129,11 +135,11 @@ public final class ServerContext {
         return totals;
     }
 
-    public ResultPathGuard places() {
+    public ResultPathGuard pathGuard() {
         return new ResultPathGuard(folder(conf, "results"));
     }
 
-    public FileTransferArea spool() {
+    public FileTransferArea transferArea() {
         return new FileTransferArea(folder(conf, "spool"));
     }
 
@@ -168,13 +174,13 @@ public final class ServerContext {
         }
     }
 
-    private void every(Duration period, PeriodicTask chore) {
+    private void every(Duration period, PeriodicTask task) {
         Runnable guarded = () -> {
             try {
                 if (spark.isStopped()) {
                     chores.shutdown();
                 } else {
-                    chore.run();
+                    task.run();
                 }
             } catch (IOException | RuntimeException e) {
                 LOG.warn("A chore failed and will be tried again: {}", e.toString());

@@ -48,8 +48,8 @@ public final class TrackedQuery {
     private volatile State state = State.QUEUED;
     private volatile Duration queued;
     private volatile Duration took;
-    private volatile QueryStats watch;
-    private volatile StageProgress steps;
+    private volatile QueryStats stats;
+    private volatile StageProgress stageProgress;
     private volatile QueryReport report = NO_JOIN;
     private volatile QueryEstimate estimate;
     private volatile CodedFailure failure;
@@ -75,7 +75,7 @@ public final class TrackedQuery {
         return arrived;
     }
 
-    /** That of the night to which the query belongs. */
+    /** The deadline of the batch to which the query belongs. */
     public Optional<Instant> deadline() {
         return deadline;
     }
@@ -128,32 +128,32 @@ public final class TrackedQuery {
 
     /** Whether the engine keeps it waiting for other queries. */
     public boolean isHeldBack() {
-        QueryStats running = watch;
+        QueryStats running = stats;
         return running != null && running.isHeldBack();
     }
 
     /** Unlike {@link #status}, this needs none of the scheduler's locks. */
     public String phase() {
-        QueryStats running = watch;
+        QueryStats running = stats;
         return running != null && request.mayJoin() ? running.phase() : "preparing";
     }
 
     public Status status() {
         State now = state;
-        QueryStats running = watch;
+        QueryStats running = stats;
         // The phase first: the estimate is set before it turns to joining, so the two can then not disagree.
         String phase = phase();
         Optional<QueryEstimate> soFar = Optional.ofNullable(estimate);
         if (running == null) {
             return new Status(now, now.word(), now == State.COMPLETE ? 1 : 0, soFar);
         }
-        return (running.hasRounds() ? Optional.<StageProgress.Stage>empty() : steps.latest())
+        return (running.hasRounds() ? Optional.<StageProgress.Stage>empty() : stageProgress.latest())
                 .map(step -> new Status(now, "step " + step.number(), step.fraction(), soFar))
                 .orElseGet(() -> new Status(now, phase, running.progress(), soFar));
     }
 
     public QueryReport report() {
-        QueryStats running = watch;
+        QueryStats running = stats;
         return running == null ? report : running.report();
     }
 
@@ -178,9 +178,9 @@ public final class TrackedQuery {
         return Optional.ofNullable(facts.get(field));
     }
 
-    void start(QueryStats watch, StageProgress steps) {
-        this.steps = steps;
-        this.watch = watch;
+    void start(QueryStats stats, StageProgress stageProgress) {
+        this.stageProgress = stageProgress;
+        this.stats = stats;
         state = State.RUNNING;
         queued = elapsed();
     }
@@ -213,7 +213,7 @@ public final class TrackedQuery {
         report = report();
         failure = outcome.orElse(null);
         state = outcome.isPresent() ? State.FAILED : State.COMPLETE;
-        watch = null;
+        stats = null;
         synchronized (this) {
             took = elapsed();
             notifyAll();

@@ -49,7 +49,7 @@ public final class ResultPublisher implements AutoCloseable {
         published = true;
     }
 
-    /** Once the target exists no other draft can win, so those that crashed gateways left behind go too. */
+    /** Once the target exists no other staging folder can win, so those that crashed gateways left behind go too. */
     @Override
     public void close() {
         try {

@@ -29,17 +29,17 @@ import org.sparkproject.connect.grpc.Status;
 import org.sparkproject.connect.protobuf.Message;
 
 /**
- * Every request passes here before Spark sees it.
+ * Authenticates and checks every request before Spark sees it.
  *
- * <p>Spark keeps sessions, results and interrupts apart by a user's name that the client is free to choose. The door
- * puts the token's owner in its place, so that one user cannot reach another's, even knowing its id.
+ * <p>Spark keeps sessions, results and interrupts apart by a user's name that the client is free to choose. This
+ * interceptor puts the token's owner in its place, so that one user cannot reach another's, even knowing its id.
  */
-record AuthInterceptor(ServerContext desk, SparkContext spark) implements ServerInterceptor {
+record AuthInterceptor(ServerContext serverContext, SparkContext spark) implements ServerInterceptor {
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
     /** Wrong tokens logged in a second, at most, so that a stranger cannot fill the disk. */
-    private static final RateLimiter STRANGERS = RateLimiter.create(10);
+    private static final RateLimiter BAD_TOKENS_LOGGED_PER_SECOND = RateLimiter.create(10);
 
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
@@ -47,9 +47,9 @@ record AuthInterceptor(ServerContext desk, SparkContext spark) implements Server
         Optional<User> user;
         try {
             String token = Objects.requireNonNullElse(headers.get(AUTHORIZATION), "");
-            user = desk.users().map(users -> users.authenticate(token.replaceFirst("^Bearer ", "")));
+            user = serverContext.users().map(users -> users.authenticate(token.replaceFirst("^Bearer ", "")));
         } catch (CodedException refusal) {
-            if (STRANGERS.tryAcquire()) {
+            if (BAD_TOKENS_LOGGED_PER_SECOND.tryAcquire()) {
                 audit(call, addressOf(call), refusal);
             }
             refuse(call, refusal);
@@ -94,7 +94,7 @@ record AuthInterceptor(ServerContext desk, SparkContext spark) implements Server
                 .setField(contextField, UserContext.newBuilder().setUserId(name).build())
                 .build();
         Optional<User> analyst = user.filter(known -> !known.mayDoAnything());
-        analyst.ifPresent(known -> new RequestGuard(known, desk.places()).check(own));
+        analyst.ifPresent(known -> new RequestGuard(known, serverContext.pathGuard()).check(own));
         String sessionId =
                 (String) request.getField(request.getDescriptorForType().findFieldByName("session_id"));
         if (request instanceof ReattachExecuteRequest reattach) {
@@ -146,7 +146,7 @@ record AuthInterceptor(ServerContext desk, SparkContext spark) implements Server
     private void open(ConnectSession wanted, Optional<User> analyst) {
         if (analyst.isPresent() && !wanted.isOpen()) {
             int open = ConnectSession.countOf(wanted.user());
-            if (open >= GatewaySetting.ANALYST_SESSIONS.count(desk.conf())) {
+            if (open >= GatewaySetting.ANALYST_SESSIONS.count(serverContext.conf())) {
                 throw new CodedException(
                         ErrorCode.LIMIT_REACHED,
                         "%s already has %d sessions. Stop one.".formatted(wanted.user(), open));
@@ -163,7 +163,7 @@ record AuthInterceptor(ServerContext desk, SparkContext spark) implements Server
     }
 
     private void audit(ServerCall<?, ?> call, String who, CodedException why) {
-        desk.audit().refused(who, call.getMethodDescriptor().getBareMethodName(), why);
+        serverContext.audit().refused(who, call.getMethodDescriptor().getBareMethodName(), why);
     }
 
     private static String addressOf(ServerCall<?, ?> call) {

@@ -16,15 +16,15 @@ import org.apache.spark.SparkContext;
 import org.sparkproject.connect.grpc.Server;
 import org.sparkproject.connect.grpc.netty.NettyServerBuilder;
 
-/** Spark's Connect service behind our own listener, which has TLS and a {@link AuthInterceptor}. */
+/** Spark's Connect service behind our own listener, which has TLS and an {@link AuthInterceptor}. */
 final class ConnectServer {
     private static final int MAX_REQUEST_BYTES = 128 << 20;
     private static final int PING_SECONDS = 30;
 
     private ConnectServer() {}
 
-    static Server start(SparkContext spark, ServerContext desk) throws IOException {
-        SparkConf conf = desk.conf();
+    static Server start(SparkContext spark, ServerContext serverContext) throws IOException {
+        SparkConf conf = serverContext.conf();
         var address = new InetSocketAddress(GatewaySetting.HOST.text(conf), GatewaySetting.PORT.count(conf));
         var server = NettyServerBuilder.forAddress(address)
                 .maxInboundMessageSize(MAX_REQUEST_BYTES)
@@ -42,9 +42,9 @@ final class ConnectServer {
             new HalfOpenConnectionReaper(address, LocationParser.local(folder), copy, Duration.ofSeconds(PING_SECONDS))
                     .watch(server);
         });
-        // The last to be added is the first to be passed, so strangers are never noted.
-        server.intercept(new AuthInterceptor(desk, spark));
-        if (desk.users().isPresent()) {
+        // The last to be added is the first to be passed, so unauthenticated clients are never logged.
+        server.intercept(new AuthInterceptor(serverContext, spark));
+        if (serverContext.users().isPresent()) {
             server.useTransportSecurity(
                     new File(GatewaySetting.TLS_CERTIFICATE.text(conf)), new File(GatewaySetting.TLS_KEY.text(conf)));
         }

@@ -62,18 +62,18 @@ public final class GatewayServer {
                 })
                 .getOrCreate()
                 .sparkContext();
-        ServerContext desk = ServerContext.open(
+        ServerContext serverContext = ServerContext.open(
                 spark,
                 spark.isLocal() ? new AvailableExecutors.Local(spark.defaultParallelism()) : pool,
                 adminToken.map(token -> new UserRegistry(ServerContext.folder(conf, "users"), token)));
         if (!spark.isLocal()) {
-            pool.start(spark, desk);
+            pool.start(spark, serverContext);
         }
-        WebTab.attach(spark, () -> RecentQueries.html(desk.queries().all()));
-        ConnectServer.start(spark, desk);
-        var watchdog = Watchdog.start(spark, desk);
+        WebTab.attach(spark, () -> RecentQueries.html(serverContext.queries().all()));
+        ConnectServer.start(spark, serverContext);
+        var watchdog = Watchdog.start(spark, serverContext);
         var warm = new AtomicBoolean();
-        StatusServer.start(desk, pool::demand, () -> {
+        StatusServer.start(serverContext, pool::demand, () -> {
             if (!warm.get()) {
                 return Optional.of("it is opening the store");
             } else if (!spark.isLocal() && pool.awaitsFirstExecutor()) {

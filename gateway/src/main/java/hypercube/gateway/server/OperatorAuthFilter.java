@@ -30,9 +30,9 @@ public final class OperatorAuthFilter extends HttpFilter {
         try {
             byte[] decoded = Base64.getDecoder().decode(authorization.replaceFirst("^Basic ", ""));
             String token = new String(decoded, StandardCharsets.UTF_8).replaceFirst("^[^:]*:", "");
-            ServerContext desk = ServerContext.current();
-            return desk != null
-                    && desk.users().orElseThrow().authenticate(token).mayDoAnything();
+            ServerContext serverContext = ServerContext.current();
+            return serverContext != null
+                    && serverContext.users().orElseThrow().authenticate(token).mayDoAnything();
         } catch (IllegalArgumentException | CodedException unknown) {
             return false;
         }

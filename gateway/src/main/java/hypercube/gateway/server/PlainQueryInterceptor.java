@@ -83,12 +83,13 @@ final class PlainQueryInterceptor extends Rule<LogicalPlan> {
 
     /** @param sql empty for a DataFrame, whose plan is logged instead */
     private void admit(LogicalPlan plan, String id, String action, String sql, Consumer<QueryLifecycle> endLater) {
-        ServerContext desk = ServerContext.current();
-        User user = desk.caller(session);
+        ServerContext serverContext = ServerContext.current();
+        User user = serverContext.caller(session);
         String text = sql.isEmpty() ? StringUtils.abbreviate(plan.treeString(), MAX_TEXT) : sql;
-        var run = new QueryLifecycle(desk, session, new QuerySubmission(id, user, user.name(), action, text, false));
+        var run = new QueryLifecycle(
+                serverContext, session, new QuerySubmission(id, user, user.name(), action, text, false));
         try {
-            run.holdVersion();
+            run.pinVersion();
             run.admit();
             endLater.accept(run);
         } catch (Throwable thrown) {

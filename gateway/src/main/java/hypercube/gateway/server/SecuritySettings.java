@@ -68,9 +68,11 @@ final class SecuritySettings {
     }
 
     private static CodedException refusal(String what) {
-        ServerContext desk = ServerContext.current();
+        ServerContext serverContext = ServerContext.current();
         var why = new CodedException(ErrorCode.FORBIDDEN, "A secure gateway does not allow " + what + ".");
-        return desk.audit().refused(desk.caller(SparkSession.active()).name(), "sql", why);
+        return serverContext
+                .audit()
+                .refused(serverContext.caller(SparkSession.active()).name(), "sql", why);
     }
 
     /** Spark's pages take their certificate only from a key store. */

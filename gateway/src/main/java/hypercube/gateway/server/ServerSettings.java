@@ -8,7 +8,7 @@ import org.apache.spark.SparkConf;
 /** Where a gateway departs from Spark's defaults, unless its file says otherwise. */
 final class ServerSettings {
     private static final Map<String, String> TIME_OUTS = Map.of(
-            // Spark would judge silence by a clock that may jump. The roll call does it instead.
+            // Spark would judge silence by a clock that may jump. The FailureDetector does it instead.
             "spark.storage.blockManagerHeartbeatTimeoutMs", "36500d",
             "spark.network.timeout", "30s",
             "spark.shuffle.io.connectionTimeout", "12s",
@@ -22,7 +22,7 @@ final class ServerSettings {
             // A client that has gone takes its query with it.
             "spark.connect.execute.manager.detachedTimeout", "20s",
             "spark.connect.execute.manager.maintenanceInterval", "5s",
-            // Every request is planned afresh, and arrives where the door can read it.
+            // Every request is planned afresh, and arrives where the interceptor can read it.
             "spark.connect.session.planCache.enabled", "false",
             "spark.connect.session.planCompression.threshold", "-1",
             "spark.sql.session.localRelationCacheThreshold", String.valueOf(64 << 20),

@@ -25,9 +25,9 @@ final class StatusServer {
     private StatusServer() {}
 
     /** @param notReady why the gateway cannot serve now; empty if it can */
-    static void start(ServerContext desk, Supplier<ExecutorDemand> demand, Supplier<Optional<String>> notReady)
+    static void start(ServerContext serverContext, Supplier<ExecutorDemand> demand, Supplier<Optional<String>> notReady)
             throws IOException {
-        SparkConf conf = desk.conf();
+        SparkConf conf = serverContext.conf();
         var http = HttpServer.create(
                 new InetSocketAddress(GatewaySetting.HOST.text(conf), GatewaySetting.HTTP_PORT.count(conf)), 0);
         serve(
@@ -36,7 +36,7 @@ final class StatusServer {
                 () -> notReady.get()
                         .map(why -> new Page(HTTP_UNAVAILABLE, why + "\n"))
                         .orElse(new Page(HTTP_OK, "ready\n")));
-        serve(http, "/metrics", () -> new Page(HTTP_OK, metrics(desk)));
+        serve(http, "/metrics", () -> new Page(HTTP_OK, metrics(serverContext)));
         serve(http, "/demand", () -> new Page(HTTP_OK, Json.write(demand.get())));
         http.setExecutor(Executors.newCachedThreadPool());
         http.start();
@@ -54,12 +54,12 @@ final class StatusServer {
         });
     }
 
-    private static String metrics(ServerContext desk) {
-        return desk.totals().prometheus()
-                + gauge("queries_running", desk.queries().count(TrackedQuery.State.RUNNING))
-                + gauge("queries_queued", desk.queries().count(TrackedQuery.State.QUEUED))
-                + gauge("executors", desk.workers().held())
-                + gauge("machines", desk.workers().machines())
+    private static String metrics(ServerContext serverContext) {
+        return serverContext.totals().prometheus()
+                + gauge("queries_running", serverContext.queries().count(TrackedQuery.State.RUNNING))
+                + gauge("queries_queued", serverContext.queries().count(TrackedQuery.State.QUEUED))
+                + gauge("executors", serverContext.workers().held())
+                + gauge("machines", serverContext.workers().machines())
                 + gauge(
                         "heap_bytes",
                         ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());

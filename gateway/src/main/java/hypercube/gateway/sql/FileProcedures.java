@@ -75,18 +75,20 @@ final class FileProcedures {
     }
 
     private static ProcedureResult fetch(ProcedureCall call) throws IOException {
-        var spool = call.desk().spool();
-        return ProcedureResult.row("bytes BINARY", (Object)
-                spool.fetch(call.user().name(), call.text("id"), call.need("part", Integer.class), offset(call)));
+        var transferArea = call.serverContext().transferArea();
+        return ProcedureResult.row("bytes BINARY", (Object) transferArea.fetch(
+                call.user().name(), call.text("id"), call.need("part", Integer.class), offset(call)));
     }
 
     private static ProcedureResult release(ProcedureCall call) throws IOException {
-        call.desk().spool().release(call.user().name(), call.text("id"));
+        call.serverContext().transferArea().release(call.user().name(), call.text("id"));
         return ProcedureResult.row("id STRING", call.text("id"));
     }
 
     private static ProcedureResult upload(ProcedureCall call) throws IOException {
-        Path file = call.desk().spool().upload(call.text("name"), offset(call), call.need("bytes", byte[].class));
+        Path file = call.serverContext()
+                .transferArea()
+                .upload(call.text("name"), offset(call), call.need("bytes", byte[].class));
         return ProcedureResult.row("url STRING", file.toString());
     }
 

@@ -97,15 +97,15 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
     }
 
     private <T> T checked(T parsed) {
-        ServerContext desk = ServerContext.current();
-        User user = desk.caller(session);
+        ServerContext serverContext = ServerContext.current();
+        User user = serverContext.caller(session);
         try {
             if (!user.mayDoAnything()) {
                 StatementGuard.check(user, parsed);
             }
             return parsed;
         } catch (CodedException refusal) {
-            throw desk.audit().refused(user.name(), "sql", refusal);
+            throw serverContext.audit().refused(user.name(), "sql", refusal);
         }
     }
 }

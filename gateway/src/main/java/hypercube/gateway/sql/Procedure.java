@@ -44,11 +44,13 @@ record Procedure(String name, String description, UserRole role, List<ProcedureP
     }
 
     private ProcedureResult answer(InternalRow arguments) {
-        ServerContext desk = ServerContext.current();
+        ServerContext serverContext = ServerContext.current();
         var session = SparkSession.active();
-        var call = new ProcedureCall(desk, session, desk.caller(session), this, arguments);
+        var call = new ProcedureCall(serverContext, session, serverContext.caller(session), this, arguments);
         if (role == UserRole.OPERATOR && !call.user().mayDoAnything()) {
-            throw desk.audit().refused(call.user().name(), name, call.user().forbidden("call " + name));
+            throw serverContext
+                    .audit()
+                    .refused(call.user().name(), name, call.user().forbidden("call " + name));
         }
         try {
             return body.answer(call);

@@ -14,7 +14,8 @@ import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.unsafe.types.UTF8String;
 
 /** One use of a procedure: who calls it, in which session, and with what. */
-record ProcedureCall(ServerContext desk, SparkSession session, User user, Procedure procedure, InternalRow arguments) {
+record ProcedureCall(
+        ServerContext serverContext, SparkSession session, User user, Procedure procedure, InternalRow arguments) {
     interface QueryWork {
         ProcedureResult answer(QueryLifecycle run) throws Exception;
     }
@@ -54,9 +55,9 @@ record ProcedureCall(ServerContext desk, SparkSession session, User user, Proced
     /** A path or URL that the caller may use. */
     Path place(String name) {
         try {
-            return desk.places().resolve(user, text(name));
+            return serverContext.pathGuard().resolve(user, text(name));
         } catch (CodedException e) {
-            throw desk.audit().refused(user.name(), procedure.name(), e);
+            throw serverContext.audit().refused(user.name(), procedure.name(), e);
         }
     }
 
@@ -71,7 +72,7 @@ record ProcedureCall(ServerContext desk, SparkSession session, User user, Proced
                 .filter(any -> user.mayDoAnything())
                 .orElse(user.name());
         var run = new QueryLifecycle(
-                desk, session, new QuerySubmission(id, user, group, procedure.name(), text, flag("announce")));
+                serverContext, session, new QuerySubmission(id, user, group, procedure.name(), text, flag("announce")));
         ProcedureResult answer;
         try {
             answer = work.answer(run);

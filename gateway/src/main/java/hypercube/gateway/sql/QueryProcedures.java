@@ -85,7 +85,7 @@ final class QueryProcedures {
     private static ProcedureResult check(ProcedureCall call) throws Exception {
         Dataset<Row> query = QueryAnalyzer.analyse(call.session(), call.text("sql"));
         if (call.flag("expect")) {
-            call.desk().workers().expect();
+            call.serverContext().workers().expect();
             QueryLifecycle.onlyPlanning(call.session().sparkContext(), () -> Hypercube.expect(query));
         }
         return ProcedureResult.row("columns STRING", query.schema().toDDL());
@@ -115,24 +115,24 @@ final class QueryProcedures {
             throws Exception {
         Path out = call.place("out");
         run.query().note("out", out.toString());
-        try (var publication = new ResultPublisher(out)) {
-            ParquetResult result = result(run, query, publication.scratch());
-            publication.publish(result, report(run));
+        try (var publisher = new ResultPublisher(out)) {
+            ParquetResult result = result(run, query, publisher.scratch());
+            publisher.publish(result, report(run));
             return ProcedureResult.row(RUN_COLUMNS, report(run), null);
         }
     }
 
     private static ProcedureResult handOver(ProcedureCall call, QueryLifecycle run, Dataset<Row> query)
             throws Exception {
-        var spool = call.desk().spool();
+        var transferArea = call.serverContext().transferArea();
         String id = run.query().request().id();
-        Path scratch = spool.scratch(call.user().name(), id);
+        Path scratch = transferArea.scratch(call.user().name(), id);
         try {
             ParquetResult result = result(run, query, scratch);
-            spool.keep(call.user().name(), id, result);
+            transferArea.keep(call.user().name(), id, result);
             return ProcedureResult.row(RUN_COLUMNS, report(run), result.head());
         } catch (Exception failure) {
-            spool.discard(scratch);
+            transferArea.discard(scratch);
             throw failure;
         }
     }

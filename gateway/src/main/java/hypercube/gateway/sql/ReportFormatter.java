@@ -8,7 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** What happened, beside the estimate, in an analyst's words. */
+/** Formats a query's report for an analyst: what happened, beside the estimate. */
 final class ReportFormatter {
     private static final String ROW = "  %-22s %,17d %,17d %8s%n";
 
@@ -40,16 +40,17 @@ final class ReportFormatter {
         return text.toString();
     }
 
-    private static String block(JoinEstimate plan, JoinReport ledger) {
+    private static String block(JoinEstimate plan, JoinReport measured) {
         var text = new StringBuilder();
-        text.append(beside("rows shuffled", plan.rows(), ledger.rows()));
-        text.append(beside("to the busiest cell", plan.workerRowsMax(), ranked(ledger.cellRows(), 1)));
-        text.append("  Rows of a cell: " + spread(ledger.cellRows()) + "\n");
-        text.append("  Milliseconds of a cell: " + spread(ledger.cellMillis()) + "\n");
-        text.append(ledger.phaseMillis().entrySet().stream()
+        text.append(beside("rows shuffled", plan.rows(), measured.rows()));
+        text.append(beside("to the busiest cell", plan.workerRowsMax(), ranked(measured.cellRows(), 1)));
+        text.append("  Rows of a cell: " + spread(measured.cellRows()) + "\n");
+        text.append("  Milliseconds of a cell: " + spread(measured.cellMillis()) + "\n");
+        text.append(measured.phaseMillis().entrySet().stream()
                 .map(phase -> "%s %.2f s".formatted(phase.getKey(), phase.getValue() / 1e3))
-                .collect(Collectors.joining(", ", "  Time: ", "; %.1f MB shuffled%n".formatted(ledger.bytes() / 1e6))));
-        ledger.events()
+                .collect(Collectors.joining(
+                        ", ", "  Time: ", "; %.1f MB shuffled%n".formatted(measured.bytes() / 1e6))));
+        measured.events()
                 .forEach(event ->
                         text.append("  %s  %s%n".formatted(Instant.ofEpochMilli(event.epochMillis()), event.what())));
         return text.toString();

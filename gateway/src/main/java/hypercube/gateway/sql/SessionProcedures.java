@@ -67,8 +67,8 @@ final class SessionProcedures {
     private static Stream<Row> settings(ProcedureCall call) {
         return new TreeMap<>(asJava(call.session().conf().getAll()))
                 .entrySet().stream()
-                        .filter(setting ->
-                                !setting.getValue().equals(call.desk().conf().get(setting.getKey(), null)))
+                        .filter(setting -> !setting.getValue()
+                                .equals(call.serverContext().conf().get(setting.getKey(), null)))
                         .filter(setting -> call.user().mayDoAnything()
                                 || SessionSettingsGuard.maySet(setting.getKey(), setting.getValue()))
                         .map(setting -> value(

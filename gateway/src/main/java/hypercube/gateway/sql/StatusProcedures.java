@@ -60,7 +60,7 @@ final class StatusProcedures {
                     "Tells how busy this gateway is, and how large the cluster.",
                     ANALYST,
                     List.of(),
-                    call -> gateway(call.desk())));
+                    call -> gateway(call.serverContext())));
 
     private StatusProcedures() {}
 
@@ -68,8 +68,8 @@ final class StatusProcedures {
         var wait = Duration.ofMillis(call.number("wait_millis", 0, 0, MAX_WAIT_MILLIS));
         Optional<String> id = call.find("id", String.class);
         Optional<TrackedQuery> query = id.isPresent()
-                ? call.desk().queries().await(call.user().name(), id.get(), wait)
-                : call.desk().queries().latest(call.session().sessionUUID());
+                ? call.serverContext().queries().await(call.user().name(), id.get(), wait)
+                : call.serverContext().queries().latest(call.session().sessionUUID());
         if (query.isEmpty()) {
             return ProcedureResult.row(STATUS_COLUMNS, "unknown", "unknown", 0.0, null, null);
         }
@@ -86,8 +86,8 @@ final class StatusProcedures {
     private static ProcedureResult report(ProcedureCall call) throws InterruptedException {
         Optional<String> id = call.find("id", String.class);
         Optional<TrackedQuery> found = id.isPresent()
-                ? call.desk().queries().find(call.user().name(), id.get())
-                : call.desk().queries().latest(call.session().sessionUUID());
+                ? call.serverContext().queries().find(call.user().name(), id.get())
+                : call.serverContext().queries().latest(call.session().sessionUUID());
         if (found.isPresent()) {
             TrackedQuery query = found.get();
             query.awaitEnd(ENDING);
@@ -108,10 +108,12 @@ final class StatusProcedures {
         String caller = call.user().name();
         String owner = call.find("owner", String.class).orElse(caller);
         if (!owner.equals(caller) && !call.user().mayDoAnything()) {
-            throw call.desk().audit().refused(caller, "cancel", call.user().forbidden("cancel another's query"));
+            throw call.serverContext()
+                    .audit()
+                    .refused(caller, "cancel", call.user().forbidden("cancel another's query"));
         }
         Optional<TrackedQuery> query =
-                call.desk().queries().find(owner, call.text("id")).filter(TrackedQuery::live);
+                call.serverContext().queries().find(owner, call.text("id")).filter(TrackedQuery::live);
         query.ifPresent(live -> live.stop(ErrorCode.CANCELLED, "The query was cancelled by " + caller + "."));
         return ProcedureResult.row("cancelled BOOLEAN", query.isPresent());
     }
@@ -120,7 +122,7 @@ final class StatusProcedures {
         return ProcedureResult.rows(
                 "id STRING, owner STRING, analyst STRING, action STRING, phase STRING, progress DOUBLE,"
                         + " seconds DOUBLE, estimated_rows BIGINT, text STRING",
-                call.desk().queries().live().stream()
+                call.serverContext().queries().live().stream()
                         .filter(query -> call.user().mayDoAnything()
                                 || query.request()
                                         .user()
@@ -142,14 +144,14 @@ final class StatusProcedures {
                         .toList());
     }
 
-    private static ProcedureResult gateway(ServerContext desk) {
+    private static ProcedureResult gateway(ServerContext serverContext) {
         return ProcedureResult.row(
                 "name STRING, executors INT, running INT, queued INT, machines INT, cores INT",
-                GatewaySetting.NAME.text(desk.conf()),
-                desk.workers().held(),
-                desk.queries().count(TrackedQuery.State.RUNNING),
-                desk.queries().count(TrackedQuery.State.QUEUED),
-                desk.workers().machines(),
-                desk.workers().cores());
+                GatewaySetting.NAME.text(serverContext.conf()),
+                serverContext.workers().held(),
+                serverContext.queries().count(TrackedQuery.State.RUNNING),
+                serverContext.queries().count(TrackedQuery.State.QUEUED),
+                serverContext.workers().machines(),
+                serverContext.workers().cores());
     }
 }

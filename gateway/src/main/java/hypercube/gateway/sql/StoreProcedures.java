@@ -169,7 +169,7 @@ final class StoreProcedures {
     private static ProcedureResult expire(ProcedureCall call) {
         var age = Duration.ofHours(call.number("older_than_hours", 0, 0, Integer.MAX_VALUE));
         ExpiryResult expiry = store(call).expire(new RetentionPolicy(call.need("keep", Integer.class), age));
-        call.desk().audit().did(call.user().name(), "expire", Map.of("versions", expiry.expired()));
+        call.serverContext().audit().did(call.user().name(), "expire", Map.of("versions", expiry.expired()));
         return ProcedureResult.rows(
                 "version BIGINT",
                 expiry.expired().stream().map(RowFactory::create).toList());

@@ -61,7 +61,7 @@ final class UserProcedures {
     private UserProcedures() {}
 
     private static ProcedureResult add(ProcedureCall call) throws IOException {
-        var conf = call.desk().conf();
+        var conf = call.serverContext().conf();
         String name = call.text("name");
         User usual = switch (call.find("role", String.class).orElse("analyst")) {
             case "operator" -> User.operator(name);
@@ -100,7 +100,7 @@ final class UserProcedures {
     }
 
     private static void audit(ProcedureCall call, User subject) {
-        call.desk().audit().did(call.user().name(), call.procedure().name(), Map.of("subject", subject));
+        call.serverContext().audit().did(call.user().name(), call.procedure().name(), Map.of("subject", subject));
     }
 
     private static ProcedureResult describe(ProcedureCall call, List<User> users) {
@@ -112,12 +112,12 @@ final class UserProcedures {
                                 user.role().name().toLowerCase(Locale.ROOT),
                                 user.queries(),
                                 user.estimatedRows(),
-                                call.desk().places().home(user).toString()))
+                                call.serverContext().pathGuard().home(user).toString()))
                         .toList());
     }
 
     private static UserRegistry users(ProcedureCall call) {
-        return call.desk()
+        return call.serverContext()
                 .users()
                 .orElseThrow(() -> new CodedException(
                         ErrorCode.BAD_OPTION,

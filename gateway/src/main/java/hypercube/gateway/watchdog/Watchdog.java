@@ -32,13 +32,14 @@ public final class Watchdog {
         this.dump = dump;
     }
 
-    public static Watchdog start(SparkContext spark, ServerContext desk) {
-        int looks = (int)
-                Math.max(1, GatewaySetting.STALL_TIMEOUT.duration(desk.conf()).dividedBy(BETWEEN_LOOKS));
-        var folder = Path.of(GatewaySetting.DUMP_FOLDER.find(desk.conf()).orElse(System.getProperty("java.io.tmpdir")));
+    public static Watchdog start(SparkContext spark, ServerContext serverContext) {
+        int looks = (int) Math.max(
+                1, GatewaySetting.STALL_TIMEOUT.duration(serverContext.conf()).dividedBy(BETWEEN_LOOKS));
+        var folder = Path.of(
+                GatewaySetting.DUMP_FOLDER.find(serverContext.conf()).orElse(System.getProperty("java.io.tmpdir")));
         var watchdog = new Watchdog(
-                new StallDetector(probes(spark, desk), looks),
-                new StallDump(folder, desk.queries()::live, new SparkMasterClient(spark)));
+                new StallDetector(probes(spark, serverContext), looks),
+                new StallDump(folder, serverContext.queries()::live, new SparkMasterClient(spark)));
         var thread = new Thread(watchdog::watch, "watchdog");
         thread.setDaemon(true);
         thread.start();
@@ -50,20 +51,21 @@ public final class Watchdog {
         return symptom.filter(seen -> seen.share() >= UNREADY_SHARE).map(StallDetector.Symptom::what);
     }
 
-    static Map<String, Runnable> probes(SparkContext spark, ServerContext desk) {
+    static Map<String, Runnable> probes(SparkContext spark, ServerContext serverContext) {
         var master = new SparkMasterClient(spark);
-        var probes = new HashMap<>(Hypercube.liveness(spark, () -> master.hasJobs() || everyQueryIsHeldBack(desk))
-                .probes());
+        var probes =
+                new HashMap<>(Hypercube.liveness(spark, () -> master.hasJobs() || everyQueryIsHeldBack(serverContext))
+                        .probes());
         probes.put("the gateway's admission", () -> {
-            desk.admission().running();
-            desk.queries().live();
+            serverContext.admission().running();
+            serverContext.queries().live();
         });
         return probes;
     }
 
     /** A query that plans, waits for storage or sends its result is not held back, and may be what the others wait for. */
-    private static boolean everyQueryIsHeldBack(ServerContext desk) {
-        List<TrackedQuery> admitted = desk.queries().live().stream()
+    private static boolean everyQueryIsHeldBack(ServerContext serverContext) {
+        List<TrackedQuery> admitted = serverContext.queries().live().stream()
                 .filter(query -> query.state() == TrackedQuery.State.RUNNING)
                 .toList();
         return !admitted.isEmpty() && admitted.stream().allMatch(TrackedQuery::isHeldBack);

@@ -16,7 +16,7 @@ class HeartbeatTrackerTest {
     private static final Set<String> ALL = Set.of("a", "b", "c", "d", "e");
     private static final long ROOMY = 1L << 40;
 
-    private final HeartbeatTracker roll = new HeartbeatTracker();
+    private final HeartbeatTracker tracker = new HeartbeatTracker();
 
     @BeforeEach
     void hearAll() {
@@ -28,7 +28,7 @@ class HeartbeatTrackerTest {
         assertEquals(
                 List.of(address("e")),
                 looks(2 * HeartbeatTracker.BEAT, "a", "b", "c", "d").suspects());
-        assertTrue(roll.standsOut("e"));
+        assertTrue(tracker.standsOut("e"));
         assertEquals(
                 List.of(),
                 looks(HeartbeatTracker.LOOKS - 2 * HeartbeatTracker.BEAT, "a", "b", "c", "d")
@@ -40,19 +40,19 @@ class HeartbeatTrackerTest {
     void oneBeatClearsIt() {
         looks(HeartbeatTracker.LOOKS, "a", "b", "c", "d");
         beat("e", ROOMY, 0);
-        assertFalse(roll.standsOut("e"));
+        assertFalse(tracker.standsOut("e"));
     }
 
     @Test
     void manySilentExecutorsGetTheWholePatience() {
         looks(HeartbeatTracker.LOOKS, "a", "b", "c");
-        assertFalse(roll.standsOut("e"));
+        assertFalse(tracker.standsOut("e"));
         assertEquals(Set.of("d", "e"), Set.copyOf(looks(1, "a", "b", "c").overdue()));
     }
 
     @Test
     void eachHearsOfADismissalOnceAndANewcomerNever() {
-        roll.dismiss("e");
+        tracker.dismiss("e");
         assertEquals(new Dismissals(List.of(address("e")), 1), beat("a", ROOMY, 0));
         assertEquals(new Dismissals(List.of(), 1), beat("a", ROOMY, 1));
         assertEquals(new Dismissals(List.of(), 1), beat("f", ROOMY, -1));
@@ -60,20 +60,20 @@ class HeartbeatTrackerTest {
 
     @Test
     void aFullDiskIsLeftOnlyIfOthersCanTakeItsFiles() {
-        assertTrue(roll.othersHaveRoom("e", ROOMY / 2));
-        assertFalse(roll.othersHaveRoom("e", ROOMY));
+        assertTrue(tracker.othersHaveRoom("e", ROOMY / 2));
+        assertFalse(tracker.othersHaveRoom("e", ROOMY));
         List.of("a", "b", "c").forEach(executor -> beat(executor, 0, 0));
-        assertFalse(roll.othersHaveRoom("e", 0));
+        assertFalse(tracker.othersHaveRoom("e", 0));
     }
 
     private HeartbeatTracker.Findings looks(int times, String... beating) {
         List.of(beating).forEach(executor -> beat(executor, ROOMY, 0));
-        var look = roll.look(ALL);
+        var look = tracker.look(ALL);
         return times == 1 ? look : looks(times - 1, beating);
     }
 
     private Dismissals beat(String executor, long freeBytes, int heard) {
-        return roll.hear(new Beat(address(executor), freeBytes, heard));
+        return tracker.hear(new Beat(address(executor), freeBytes, heard));
     }
 
     private static Address address(String executor) {

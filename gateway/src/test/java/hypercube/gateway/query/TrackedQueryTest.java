@@ -37,10 +37,10 @@ class TrackedQueryTest {
                         .master("local[1]")
                         .config("spark.ui.enabled", false)
                         .create();
-                var watch = Hypercube.watch(spark, query::estimated)) {
-            query.start(watch, new StageProgress(new JavaSparkContext(spark.sparkContext()).statusTracker(), "none"));
+                var stats = Hypercube.watch(spark, query::estimated)) {
+            query.start(stats, new StageProgress(new JavaSparkContext(spark.sparkContext()).statusTracker(), "none"));
             var status = new FutureTask<>(query::status);
-            synchronized (watch) {
+            synchronized (stats) {
                 var asking = new Thread(status);
                 asking.start();
                 while (asking.isAlive() && asking.getState() != Thread.State.BLOCKED) {

@@ -77,7 +77,7 @@ sealed abstract class ColumnRow extends InternalRow {
   override def copy(): InternalRow = throw new UnsupportedOperationException
 }
 
-/** One of some rows at a time. */
+/** Shows one row of some [[ColumnarRows]] at a time. */
 final class ColumnarRowView(rows: ColumnarRows) extends ColumnRow {
   private val columns = rows.columns
   private var current = 0

@@ -25,7 +25,7 @@ object GeneratedCode {
     projection
   }
 
-  /** A night's queries differ in their constants. Kept out of the code, those cost no executor a new compilation. */
+  /** A batch's queries differ in their constants. Kept out of the code, those cost no executor a new compilation. */
   private def reusable(expression: Expression): Expression =
     expression.freshCopyIfContainsStatefulExpression().transformUp {
       case operation @ (_: BinaryComparison | _: BinaryArithmetic) =>

@@ -6,7 +6,7 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 
 /**
  * A block over tables that never change, with each column named by its atom and its place. Two queries that ask the
- * same of the same rows have equal outlines.
+ * same of the same rows have equal canonical joins.
  *
  * @param snapshots what each atom reads
  * @param conditions each atom's filters, and then the joins' conditions, in the order that lets one guard the next

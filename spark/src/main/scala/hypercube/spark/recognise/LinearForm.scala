@@ -46,7 +46,7 @@ private final case class LinearForm(terms: Map[Attribute, LinearTerm], constant:
     case _ => rounded
   }
 
-  /** Small enough that no value short of a wild one makes even a float overflow. */
+  /** Small enough that no value that bounds apply to makes even a float overflow. */
   private def isModest: Boolean =
     constant.abs < 1e19 && terms.values.forall(term => term.coefficient.abs + term.error < 1e15)
 }

@@ -36,7 +36,7 @@ object RingsFunction {
     val arguments = new Arguments((Required ++ Optional).zip(inOrder).toMap)
     // As a WITH, a table such as the rows of a LIMIT is the same for every hop.
     val source = CTERelationDef(arguments.table)
-    val joins = CatalystSqlParser.parsePlan(arguments.hunt.sql).transformUp { case _: UnresolvedRelation =>
+    val joins = CatalystSqlParser.parsePlan(arguments.search.sql).transformUp { case _: UnresolvedRelation =>
       CTERelationRef(source.id, _resolved = true, source.output, source.isStreaming)
     }
     WithCTE(joins, Seq(source))
@@ -48,7 +48,7 @@ object RingsFunction {
       case _ => refuse("transfers", "write TABLE(name) or TABLE(SELECT ...)")
     }
 
-    def hunt: RingSearch = {
+    def search: RingSearch = {
       val Seq(src, dst) = Seq("src", "dst").map(name =>
         column(name, "values that can be sorted")(RowOrdering.isOrderable).getOrElse(refuse(name, "name a column")))
       RingSearch(src, dst, lengths, timing, money)

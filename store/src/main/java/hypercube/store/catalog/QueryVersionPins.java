@@ -14,8 +14,9 @@ import org.apache.commons.lang3.concurrent.BasicThreadFactory;
 import org.apache.spark.sql.execution.SQLExecution$;
 
 /**
- * Keeps the holds of this process's queries. A catalog is not told which query asks or when it ends, so a hold lasts for
- * a grace after it was last asked for, and then until every query that is running at that moment has ended.
+ * Keeps the version pins of this process's queries. A catalog is not told which query asks or when it ends, so a pin
+ * lasts for a grace period after it was last asked for, and then until every query that is running at that moment has
+ * ended.
  */
 final class QueryVersionPins {
     private static final long GRACE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -23,7 +24,7 @@ final class QueryVersionPins {
 
     static {
         Executors.newSingleThreadScheduledExecutor(BasicThreadFactory.builder()
-                        .namingPattern("hypercube-holds")
+                        .namingPattern("hypercube-pins")
                         .daemon(true)
                         .build())
                 .scheduleWithFixedDelay(() -> ended().forEach(VersionPin::close), 1, 1, TimeUnit.SECONDS);
@@ -31,7 +32,7 @@ final class QueryVersionPins {
     }
 
     /** @param queries those that may be reading the version */
-    private record PinnedVersion(VersionPin hold, long graceEndsNanos, Set<Object> queries) {
+    private record PinnedVersion(VersionPin pin, long graceEndsNanos, Set<Object> queries) {
         boolean isOver(Set<Object> running) {
             if (System.nanoTime() - graceEndsNanos < 0) {
                 queries.addAll(running);
@@ -44,30 +45,30 @@ final class QueryVersionPins {
 
     private QueryVersionPins() {}
 
-    /** Takes over a hold, and returns its version. */
-    static LoadVersion cover(VersionPin hold) {
+    /** Takes over a pin, and returns its version. */
+    static LoadVersion cover(VersionPin pin) {
         PinnedVersion earlier;
         synchronized (COVERS) {
-            earlier = COVERS.put(hold.version(), new PinnedVersion(hold, System.nanoTime() + GRACE_NANOS, running()));
+            earlier = COVERS.put(pin.version(), new PinnedVersion(pin, System.nanoTime() + GRACE_NANOS, running()));
         }
         if (earlier != null) {
-            earlier.hold.close();
+            earlier.pin.close();
         }
-        return hold.version();
+        return pin.version();
     }
 
     private static List<VersionPin> ended() {
         synchronized (COVERS) {
             Set<Object> running = running();
             List<VersionPin> ended = new ArrayList<>();
-            COVERS.values().removeIf(cover -> cover.isOver(running) && ended.add(cover.hold));
+            COVERS.values().removeIf(cover -> cover.isOver(running) && ended.add(cover.pin));
             return ended;
         }
     }
 
     private static List<VersionPin> all() {
         synchronized (COVERS) {
-            return COVERS.values().stream().map(PinnedVersion::hold).toList();
+            return COVERS.values().stream().map(PinnedVersion::pin).toList();
         }
     }
 

@@ -48,10 +48,10 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
                 session.withActive(() -> session.sessionState().catalogManager().catalog(NAME));
     }
 
-    /** Runs an action whose queries all read the held version. */
-    public static <T> T reading(VersionPin hold, Supplier<T> action) {
+    /** Runs an action whose queries all read the pinned version. */
+    public static <T> T reading(VersionPin pin, Supplier<T> action) {
         try (var scope = VersionScope.open(
-                SparkSession.active().sparkContext(), hold.version().number())) {
+                SparkSession.active().sparkContext(), pin.version().number())) {
             return action.get();
         }
     }
@@ -66,10 +66,10 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
         return store;
     }
 
-    /** Holds the version that a query of this session would read now. Empty before the first load. */
-    public Optional<VersionPin> hold(SparkSession session) {
+    /** Pins the version that a query of this session would read now. Empty before the first load. */
+    public Optional<VersionPin> pin(SparkSession session) {
         return VersionScope.version(spark)
-                .map(store::hold)
+                .map(store::pin)
                 .or(() -> choose(session.sessionState().conf()));
     }
 
@@ -78,14 +78,14 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
         return lastRead;
     }
 
-    /** The version to read now. It stays held for as long as a query that starts soon runs. */
+    /** The version to read now. It stays pinned for as long as a query that starts soon runs. */
     Optional<LoadVersion> version() {
         Optional<Long> settled = VersionScope.version(spark);
         if (settled.isEmpty()) {
             return choose(SQLConf.get()).map(QueryVersionPins::cover);
         }
-        try (VersionPin hold = store.hold(settled.get())) {
-            return Optional.of(hold.version());
+        try (VersionPin pin = store.pin(settled.get())) {
+            return Optional.of(pin.version());
         }
     }
 
@@ -101,21 +101,21 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
     }
 
     private Optional<VersionPin> choose(SQLConf settings) {
-        Optional<VersionPin> hold = hold(settings);
-        hold.ifPresent(chosen -> VersionScope.settle(spark, chosen.version().number()));
-        return hold;
+        Optional<VersionPin> pin = pin(settings);
+        pin.ifPresent(chosen -> VersionScope.settle(spark, chosen.version().number()));
+        return pin;
     }
 
-    private Optional<VersionPin> hold(SQLConf settings) {
+    private Optional<VersionPin> pin(SQLConf settings) {
         String chosen = settings.getConfString(VERSION, "").strip();
         if (chosen.isEmpty() || chosen.equalsIgnoreCase("latest")) {
-            return store.holdLatest();
+            return store.pinLatest();
         }
         if (!chosen.matches("-?[0-9]{1,18}")) {
             throw new CodedException(
                     ErrorCode.UNKNOWN_VERSION, "%s must be a number or 'latest', not '%s'.".formatted(VERSION, chosen));
         }
-        return Optional.of(store.hold(Long.parseLong(chosen)));
+        return Optional.of(store.pin(Long.parseLong(chosen)));
     }
 
     @Override

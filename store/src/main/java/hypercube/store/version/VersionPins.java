@@ -15,8 +15,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Decides between readers and expiry, across processes. Each side first states its intent as a lease and then looks
- * for the other's, so at least one sees the other: expiry gives way, and a reader waits to learn what expiry did.
+ * Keeps versions that are being read from expiring, across processes. Each side first states its intent as a lease and
+ * then looks for the other's, so at least one sees the other: expiry gives way, and a reader waits to learn what expiry
+ * did.
  */
 public final class VersionPins {
     private static final String READING = "reading-";
@@ -40,8 +41,8 @@ public final class VersionPins {
         this.leases = leases;
     }
 
-    /** Costs nothing if this process holds the version already. */
-    public VersionPin hold(long number) throws IOException {
+    /** Costs nothing if this process has pinned the version already. */
+    public VersionPin pin(long number) throws IOException {
         SharedPin shared = shares.get(number);
         if (shared != null && shared.join()) {
             return shareOf(shared);
@@ -58,10 +59,10 @@ public final class VersionPins {
         return shareOf(shared);
     }
 
-    public Optional<VersionPin> holdLatest() throws IOException {
+    public Optional<VersionPin> pinLatest() throws IOException {
         for (long latest = history.latest(); latest > 0; latest = history.latest()) {
             try {
-                return Optional.of(hold(latest));
+                return Optional.of(pin(latest));
             } catch (CodedException failure) {
                 if (failure.code() != ErrorCode.UNKNOWN_VERSION) {
                     throw failure;
@@ -72,9 +73,9 @@ public final class VersionPins {
         return Optional.empty();
     }
 
-    /** Holds a version for a fixed time, whatever becomes of this process. */
+    /** Pins a version for a fixed time, whatever becomes of this process. */
     public void keep(long number, String holder, Duration length) throws IOException {
-        try (VersionPin checked = hold(number)) {
+        try (VersionPin checked = pin(number)) {
             leases.grant(READING + checked.version().number(), length, holder);
         }
     }
@@ -83,7 +84,7 @@ public final class VersionPins {
         leases.revoke(holder);
     }
 
-    /** Expires a version unless somebody holds it. */
+    /** Expires a version unless somebody has pinned it. */
     public boolean tryExpire(long number) throws IOException {
         String expirer = UUID.randomUUID().toString();
         leases.grant(EXPIRING + number, EXPIRY_TERM, expirer);
@@ -98,7 +99,9 @@ public final class VersionPins {
         }
     }
 
-    /** The versions that any process holds. One may have expired, if a holder or an expirer froze beyond its lease. */
+    /**
+     * The versions that any process has pinned. One may have expired, if a holder or an expirer froze beyond its lease.
+     */
     public List<LoadVersion> held() throws IOException {
         List<LoadVersion> versions = new ArrayList<>();
         for (String subject : leases.subjects()) {

@@ -32,18 +32,18 @@ final class ExecutorStorage(env: SparkEnv) {
   }
 
   /**
-   * Keeps a value until memory is needed for something else. Values of one family do not evict each other. The driver
-   * is not told, so no other executor will ever fetch it.
+   * Keeps a value until memory is needed for something else. Values with one cache id do not evict each other. The
+   * driver is not told, so no other executor will ever fetch it.
    */
-  def cache(family: Int, value: AnyRef): Option[Int] = Some(blocks.incrementAndGet()).filter { number =>
-    env.blockManager.putSingle[AnyRef](RDDBlockId(family, number), value, StorageLevel.MEMORY_ONLY, tellMaster = false)
+  def cache(cacheId: Int, value: AnyRef): Option[Int] = Some(blocks.incrementAndGet()).filter { number =>
+    env.blockManager.putSingle[AnyRef](RDDBlockId(cacheId, number), value, StorageLevel.MEMORY_ONLY, tellMaster = false)
   }
 
-  def cached(family: Int, number: Int): Option[AnyRef] =
-    env.blockManager.memoryStore.getValues(RDDBlockId(family, number)).map(_.next().asInstanceOf[AnyRef])
+  def cached(cacheId: Int, number: Int): Option[AnyRef] =
+    env.blockManager.memoryStore.getValues(RDDBlockId(cacheId, number)).map(_.next().asInstanceOf[AnyRef])
 
-  def evict(family: Int, number: Int): Unit = if (cached(family, number).isDefined) {
-    env.blockManager.removeBlock(RDDBlockId(family, number), tellMaster = false)
+  def evict(cacheId: Int, number: Int): Unit = if (cached(cacheId, number).isDefined) {
+    env.blockManager.removeBlock(RDDBlockId(cacheId, number), tellMaster = false)
   }
 
   /** Executors on one computer may have different addresses. Only Linux tells its own name without asking the network. */
