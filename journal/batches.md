@@ -66,6 +66,6 @@ On 8 cores of a machine that other work kept overloaded, core-seconds went from 
 - 04 spends half of its loops on the cache misses of each path of three edges. Meeting in the middle would avoid them in one
   cell, but on paper gains nothing in a grid, where the paths from the other side are repeated too.
 - A closing atom that nearly every lookup misses could do with a filter in place of an index.
-- `Index.rowBytes` does not know that an index is borrowed, so a triangle gets a finer grid than its memory needs.
+- `TrieIndex.rowBytes` does not know that an index is borrowed, so a triangle gets a finer grid than its memory needs.
 - A fifth of 08's samples are Spark's cast of a timestamp to a date, confirming a condition that its bound had nearly decided.
 - Averages, sums of expressions and floating sums still see every tuple.

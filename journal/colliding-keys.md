@@ -32,9 +32,9 @@ Loads and results share that writer. Parquet's builder has no method to pass its
 
 Our hashes scramble every bit, so no natural pattern of keys collides. But they are fixed and easy to invert. With a million keys
 made that way, building an index and numbering a split's rows each ran past a limit of 60 s. Routing must be the same on every
-machine, so those hashes stay; only the slot within a table now depends on a secret of the process (`Hash.slot`).
+machine, so those hashes stay; only the slot within a table now depends on a secret of the process (`WordHash.slot`).
 
-`KeyTable` is the kernel's hottest table, and takes its slots from the keys' high bits so that each partition fills its own section.
+`KeyHashTable` is the kernel's hottest table, and takes its slots from the keys' high bits so that each partition fills its own section.
 Warm, the best of 12 runs in each of three JVMs, with 4 million rows:
 
 | Option | Nanoseconds for a lookup |
@@ -46,5 +46,5 @@ Warm, the best of 12 runs in each of three JVMs, with 4 million rows:
 We had guessed that two more multiplications would vanish behind the cache miss. They did not.
 
 **What remains.** Rows of several columns, or strings, can be made to share all 64 bits of their hash. The two tables that compare
-such rows, in `Combiner` and `Chunk`, are bounded in size, so that costs a large constant and no more. As join keys they act like one heavy
+such rows, in `PartialAggregator` and `InputChunk`, are bounded in size, so that costs a large constant and no more. As join keys they act like one heavy
 key, which whoever writes the data can make anyway. Spark's own aggregates and joins are as Spark has them.

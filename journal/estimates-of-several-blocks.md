@@ -14,7 +14,7 @@ kept block by block:
 
 For blocks side by side, as in a `UNION`, the total comes before any row moves. Spark starts each block from a thread and a stage of its own,
 and may drop one, so a block that waited for its siblings might wait for ever. Rehearsing the others first would survey and pack each twice.
-Instead the first block to start prepares them all (`PreparedBlocks`), and each asks for memory only when Spark wants its rows. The price
+Instead the first block to start prepares them all (`PreparedJoins`), and each asks for memory only when Spark wants its rows. The price
 is that their surveys run one after another, and that a block which Spark drops has been packed for nothing; we have not timed either. Before
 that change, a query of three blocks had moved 1,195 rows when its last estimate came (`ExplainTest`). A shared round of a night still does not wait.
 
@@ -28,7 +28,7 @@ At `d5c2091`, with no fault:
 | No total was printed before the result, and the first block's figure read as the query's | Nobody had asked | A line with the total, and a remark while blocks are outstanding |
 
 By reading, we also found that two blocks' threads could hand the gateway their estimates in the wrong order, and so hide the later block from
-the client. `QueryTest` shows it; no run did.
+the client. `TrackedQueryTest` shows it; no run did.
 
 ## How the checker knows "before"
 

@@ -47,7 +47,7 @@ by one and at most four, until they show that it pays.
 
 With all 13 rounds at once, the fair scheduler finished them all at the end: half the results came after 64 s of 68. A gateway that
 died would have taken all the work along, and a worker's death would have had each round map the lost splits again for itself.
-`round/Procession` now lets long rounds through one behind another, *before* they map. Half the results came after 42 s of 66.
+`driver/Procession` now lets long rounds through one behind another, *before* they map. Half the results came after 42 s of 66.
 
 ## The compilers
 

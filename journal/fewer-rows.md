@@ -5,26 +5,26 @@ Spark's pairwise plans ship 1,056 million. One round is no gain if it costs four
 
 ## The means
 
-All four are parts of one routing. `Planner` gives each candidate `Layout` its best shares and keeps the cheapest, so none is a rule
+All four are parts of one routing. `GridPlanner` gives each candidate `GridScheme` its best shares and keeps the cheapest, so none is a rule
 that must fire.
 
 **Folding groups points by the tiles that they need.** If a ring's variables are hashed alike, the points (1,2,3), (2,3,1) and
-(3,1,2) of the triangle's grid read the same three tiles, and one cell can serve all three. `Symmetry` only guesses which variables
-look alike, by colour refinement. `Layout` then lists the points, and groups those whose `TileSet`s are really equal. So no
+(3,1,2) of the triangle's grid read the same three tiles, and one cell can serve all three. `FoldSymmetry` only guesses which variables
+look alike, by colour refinement. `GridScheme` then lists the points, and groups those whose `TileSet`s are really equal. So no
 automorphism has to be proved, and a symmetry that is only apparent costs nothing. The list is limited to 70,000 points.
 
 A point that repeats a bucket needs fewer tiles, and on a small grid those are many: of the 24 cells of a 4-ring with three buckets,
 six have one or two tiles where the others have up to four. That, and no skew, was why 03's busiest cell had 1.32 times the mean at
-250 workers. `Bundle` now puts light cells together, which frees workers for one more band: 1.15 times the mean, and 3% fewer rows in
+250 workers. `FoldedCell` now puts light cells together, which frees workers for one more band: 1.15 times the mean, and 3% fewer rows in
 the busiest cell, for 6% more in all.
 
-**Bands come from the closure of the bounds.** `Bounds` chains conditions: from t3 <= t2 and t2 <= t1 + 7, that t3 <= t1 + 7. An
+**Bands come from the closure of the bounds.** `ImpliedBounds` chains conditions: from t3 <= t2 and t2 <= t1 + 7, that t3 <= t1 + 7. An
 atom that confines one measure from both sides goes only to the bands that its interval reaches. A band dimension thus divides
-*every* such atom, where a key dimension copies each atom that lacks the key. That is why long rings gain most. `BandChoice` takes
+*every* such atom, where a key dimension copies each atom that lacks the key. That is why long rings gain most. `BandSelector` takes
 two measures at most, and not two that go together, which would fill only their grid's diagonal.
 
 **Pruning is a cascade.** Atoms with few keys pass a Bloom filter to their neighbours, which then have few keys to pass on.
-`Cascade` forecasts the waves from the first pass. An atom is in one wave at most, which is its second pass. A filter has to reach
+`PredicateTransfer` forecasts the waves from the first pass. An atom is in one wave at most, which is its second pass. A filter has to reach
 every worker, so it may pay at 250 workers and not at 2,000.
 
 **Skew handling** saves no rows, but evens them out: see [skew.md](skew.md).

@@ -55,4 +55,4 @@ who wants to can bring a gateway down; docs/security.md says so.
 
 The first recipe, a ticket cache on every machine and no code of ours, was written untested. Spark's source shows why it could not
 work: a standalone executor runs its tasks as a user made afresh, which inherits tokens but no ticket, and the standalone master hands
-out no tokens. A plug-in, `server/Kerberos`, now logs each process in from a keytab and has each executor fetch its own token.
+out no tokens. A plug-in, `server/KerberosLogin`, now logs each process in from a keytab and has each executor fetch its own token.

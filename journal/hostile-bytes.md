@@ -7,8 +7,8 @@ thousands of inputs; for a long run:
 
 | Target | Test | At | Inputs | Crashes | Seconds, on a busy machine |
 |---|---|---|--:|--:|--:|
-| The tile decoder | `BlockFuzzTest` | `056674d` | 1,000,000 | 0 | 43 |
-| The manifest | `ManifestTest` | `056674d` | 1,000,000 | 0 | 135 |
+| The tile decoder | `TileBlockFuzzTest` | `056674d` | 1,000,000 | 0 | 43 |
+| The manifest | `VersionManifestTest` | `056674d` | 1,000,000 | 0 | 135 |
 | The cluster file | `ClusterFileFuzzTest` | `056674d` | 1,000,000 | 0 | 84 |
 | Our SQL: guards, procedures and `rings` | `StatementFuzzTest` | `2b6ec7b` | 1,000,000 | 0 | 546 |
 

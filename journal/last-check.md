@@ -45,7 +45,7 @@ faults never fell between a load's effect and its reply, and only `test_restart.
    The checks excused this, since another fault had just ended; reading the excused failures showed it. `2ca377b` loads the codecs when a process starts. It has no test: we saw only
    that new executors have them loaded.
 4. **Open: a query got no reply in 240 s.** It was `banded`, with 16 workers and 256 KiB for a cell. It crawled rather than hung. It had been planned while its gateway had one executor, and so had four
-   seats; the four executors that came later stayed idle. Its four tasks used under one core together, because each small slice costs a call to the driver, which `RoundSite.claim` makes under the executor's
+   seats; the four executors that came later stayed idle. Its four tasks used under one core together, because each small slice costs a call to the driver, which `ExecutorJoinState.claim` makes under the executor's
    lock. The repeat passed only because the same query met more executors. It then took 117 s, and three other queries and a load took 91 to 107 s beside it. Nothing here mends that.
 
 Slow, but within the documents: in seed 9101, four queries of a few seconds stood at 90% for 85 s, while two executors declined 15,000 of their tasks. They waited for a slot on a safer executor, and
@@ -116,7 +116,7 @@ are those of [the check before](#the-check-before), since they found its violati
 | `6e84598` | Local | 826, 600 | 33 | 98 | 264, 15 | 16, 0 | 425 | 1.40 | None |
 | `6e84598` | Real | 801 to 803 | 63 | 241 | 903, 43 | 41, 1 | 1,314 | 1.50 | None |
 
-`6e84598` is the final product. "Nearly" lacks its three lines in `Planner.cost`, which act only on a cell that overflows under `--workers`. Seed 823 had
+`6e84598` is the final product. "Nearly" lacks its three lines in `GridPlanner.cost`, which act only on a cell that overflows under `--workers`. Seed 823 had
 `--kinds one_way_partition isolate_machine freeze_machine power_loss kill_machine full_disk`, and seed 824 `--cramped 0.75`. Seed 822 was repeated once, unchanged,
 after the fix. A run on the VMs was stopped unread at its first fault, to start again on the final commit. The queries include those that read each
 version at the end. A fault without evidence is not counted.
@@ -130,7 +130,7 @@ No cell in the harness had ever been too large for memory. Now one query or nigh
 `UNKNOWN: channel closed`, which was not among the signs of a lost gateway. So the command did not go on at the other, and ended with exit code 1:
 nothing published. That happened to be true. A moment later it would not have been, and a user who repeated the append without its key would have doubled it.
 All 17 checks had passed; reading the excused failures showed it. `a_broken_connection_is_never_a_plain_failure` now rejects that record, and no other
-of this check's or the last. `b69af64` calls such a gateway lost. The error came once in all runs, so the clean repeat proves little, and `FailureTest` is the
+of this check's or the last. `b69af64` calls such a gateway lost. The error came once in all runs, so the clean repeat proves little, and `CodedFailureTest` is the
 better evidence. The fix still goes by gRPC's words: an error that nobody has listed would do the same.
 
 **The three violations that were open did not return,** under the seeds and faults that had shown two of them: no stock client hung, no single machine failed a query,
@@ -148,19 +148,19 @@ These have no check under faults:
 
 | Promise | Tested elsewhere |
 |---|---|
-| Losing one worker fails no query, *at scale*, or with several cores to an executor. The harness has 5 one-core workers, and no round is long | [Benchmarks](../docs/performance.md), one loss at a time; `PlacementTest` |
-| Whatever a round does only when it is alone, such as taking a slow cell's last pieces. The harness's rounds seldom are | `LotsTest`, without a cluster |
+| Losing one worker fails no query, *at scale*, or with several cores to an executor. The harness has 5 one-core workers, and no round is long | [Benchmarks](../docs/performance.md), one loss at a time; `JoinStageSchedulerTest` |
+| Whatever a round does only when it is alone, such as taking a slow cell's last pieces. The harness's rounds seldom are | `FetchGroupQueueTest`, without a cluster |
 | `./hypercube` goes on at another gateway with a *load*, or when its gateway's disk is full. The checks excuse both | `AuditLogTest`, for the error's code |
 | A night over several gateways; equal turns for analysts; executors move between gateways | `AgendaTest`, `AdmissionTest`, `GatewaysTest` |
 | A client is told after a partition that outlasts its connection | `strays.py`, by hand only |
 | Files that Spark writes itself, as with `df.write`, are never short | `ShortFilesTest`, with one planted error |
-| A held version does not expire, and expiry deletes no shared file. The harness keeps every version | `RetentionTest`, without a cluster |
+| A held version does not expire, and expiry deletes no shared file. The harness keeps every version | `RetentionPolicyTest`, without a cluster |
 | Tokens, roles, limits, revocation and the audit log. The harness runs with `secure = false` | On one healthy gateway. Never across a failover |
 | The times: a silent machine given up in 4 s, a new leader in 5 to 7 s, refusal after a minute. The only limit is 240 s | `faults/run stalls` measures some |
 | A query ends when its client vanishes. Clients are killed, but nobody looks at what the cluster does next | `GatewaysTest`, for a killed client; not for a silent one |
 | A result on the client's own disk is synced. That disk never loses power | No |
 | The shell's settings and views survive a gateway; `explain` and `query` agree; `--pairwise`, CSV loads, `rings` and DataFrames are exact | Exactness, without faults |
-| A store on a Kerberos-secured HDFS | `KerberosTest`, without faults |
+| A store on a Kerberos-secured HDFS | `KerberosLoginTest`, without faults |
 | Rolling upgrades, adding and removing workers, 5 or 7 coordinators, backing up during loads | No test was found |
 
 The checks also excuse more than their names suggest. A query that overlaps two faults may fail. The limit of 1.1 binds only between one recovery and
@@ -175,10 +175,10 @@ All since `0d6271b`, by reading. None moved a seed, or the limits 1.5, 1.1 and 2
 |---|---|
 | Families in the harness's nights (`9d78ce8`) | **Stricter.** Six more queries, under the same limits; the first four and all draws are as before |
 | `the_command_line_outlives_its_gateway` (`1ec442d`, `0bf0193`) | **Stricter.** The self-test's case that used to pass must now fail. But it looks only at queries, which is how the load above got by, and its excuse for a full disk has outlived its reason |
-| `Simulation` and `PlacementTest` get new beginnings and faults (`3752a65`) | **Stricter.** The old tests keep their draws and assertions. The test of a false accusation leaves out rounds with small cells, a [documented limit](../docs/guarantees.md) |
+| `Simulation` and `JoinStageSchedulerTest` get new beginnings and faults (`3752a65`) | **Stricter.** The old tests keep their draws and assertions. The test of a false accusation leaves out rounds with small cells, a [documented limit](../docs/guarantees.md) |
 | `strays.py`, corrected twice before its first commit | **Sound.** It first shows that the client could not notice by itself. Only its final form was committed. It turns the client's retries off, and is skipped without root |
-| `AgendaTest`, `LotsTest` and `Executor` pass new arguments | **As strict.** No expectation changed |
-| `GatewaysTest`, `BlockFuzzTest` and `Trial` do more; the other tests are new | **Stricter.** They only add |
+| `AgendaTest`, `FetchGroupQueueTest` and `Executor` pass new arguments | **As strict.** No expectation changed |
+| `GatewaysTest`, `TileBlockFuzzTest` and `Trial` do more; the other tests are new | **Stricter.** They only add |
 | Ours: little memory (`4803660`), and the check on broken connections (`9d8306d`) | They only add, and `--cramped 0` is the old workload. A developer who wrote neither read both, and found that they remove and loosen nothing |
 
 ## The check before
@@ -219,4 +219,4 @@ found that one master's death could cost three more workers, and that one full d
 | `SkewTest`'s triangle became three clearing houses | **Sound, but narrower.** The checks that it lost are back |
 
 They also found that the fuzzer's check that a join ran in a round had been off since its first commit, and so for the long runs until then (`feea644`); that seed 23457 of
-`ManyPlacementsTest -Drounds=25000` [tripped its limit](placement-simulation.md) at `f9f1d23`; and that a task gave in after waiting 20 s for a safer executor.
+`ManySchedulesTest -Drounds=25000` [tripped its limit](placement-simulation.md) at `f9f1d23`; and that a task gave in after waiting 20 s for a safer executor.

@@ -39,7 +39,7 @@ took 1.26 s, plain Parquet 1.84 s and Iceberg's reader on the store's files 2.76
 Row groups of 16 thousand and of a million rows scanned alike (0.84 s and 0.91 s), though small ones loaded more slowly. So
 their size follows the input's, from 16 to 262 thousand rows, which gives a table of 6 million transfers a few hundred.
 A scan deals them out by bytes to a whole number of waves of the cores. With files shaped like those of 6 million to 6 billion
-transfers, on 32 to 2,000 cores, the largest task is within 10% of the mean (`SplitsTest`).
+transfers, on 32 to 2,000 cores, the largest task is within 10% of the mean (`SplitPlannerTest`).
 
 Tasks prefer the machines that hold their file. On six one-core workers that left one idle while the sixth task waited for a
 local core. Whether that beats a remote read depends on the network; it was not measured, and `spark.locality.wait` decides.

@@ -49,8 +49,8 @@ gateway would keep versions for no visible reason.
 |---|---|---|
 | Three processes of three threads race to append to two tables and are killed with SIGKILL, while a fourth queries and expires | Local disk: 51 kills, 858 acknowledged, 153 cut short. HDFS: 51 kills, 320 and 153. None lost, doubled or torn; no file left over | `-Dtest=KilledLoadsTest -Dlives=17` |
 | At each call of a load to the disk: a lost answer, an outage, or a rival who takes it for dead | What the load says is true, and its repeat counts once | `-Dtest=FailingDiskTest` |
-| A reader, or a rival, arrives at each step of an expiry | Held or refused; nothing needed is deleted | `-Dtest=RetentionTest` |
-| Coverage-guided fuzzing of the manifest | 1,000,000 inputs, no crash | `-Dtest=ManifestTest -Dinputs=1000000` |
+| A reader, or a rival, arrives at each step of an expiry | Held or refused; nothing needed is deleted | `-Dtest=RetentionPolicyTest` |
+| Coverage-guided fuzzing of the manifest | 1,000,000 inputs, no crash | `-Dtest=VersionManifestTest -Dinputs=1000000` |
 
 `strace` of a local load shows the order: fsync of each file, of their folder and of the manifest; the link; fsync of `versions`;
 and then the answer. These tests cut no power.

@@ -17,7 +17,7 @@ columns that it had, and the rule asserts this for each node that it rewrites (`
 
 `semanticEquals` sorts the terms of a sum, so `x + y + z` and `z + y + x` became one key, though their doubles differ. It sorts
 conjunctions too, which moves guards. The mistake had three siblings that the audit had not found: two filters, two hints for a scan,
-and two whole inputs (`sameResult`) were merged in the same way. `Equivalence` now also wants the operands in the same order, and is
+and two whole inputs (`sameResult`) were merged in the same way. `PlanEquivalence` now also wants the operands in the same order, and is
 the only judge of sameness in the extension. The price is that `a + b` and `b + a` over integers are shipped as two columns.
 
 ## "What Spark calls deterministic gives the same rows twice"
@@ -99,7 +99,7 @@ faults in under an hour, and the fuzzer added seven. Several were made by the fi
 | `rings()` gave each hop its own copy of a table with a LIMIT | **Wrong rings** | Its table is a WITH |
 | Spark renumbers nested WITH definitions, and confuses old numbers with new in a JVM's first queries | **The wrong definition was read** | The old numbers start at 2^32 |
 | Spark itself computes only one of `x + y + z` and `x + z + y` | **Wrong last digit**, and so wrong matches | `KeepFloatingPointOrder` |
-| Spark's 0.0 equals its -0.0, but hashes differently | A wrong sign, or an internal error | `Equivalence` |
+| Spark's 0.0 equals its -0.0, but hashes differently | A wrong sign, or an internal error | `PlanEquivalence` |
 | Our predicates computed a repeated part, as in BETWEEN, before its guard | Division by zero | They no longer do |
 | Sixteen stacked `withColumn`s doubled an expression each | Planning never ended | Inlining stops at 1,000 nodes |
 | `observe()` on an input reported nothing, and `input_file_name()` was empty | Silent | Such a join is left to Spark |

@@ -54,6 +54,6 @@ executor at once, on four cores and a heap of 1,300 MiB. At most 691 MiB were le
 ## Still not reserved
 
 - An index is reckoned as if each key had two rows. With unique keys its hash table is twice that.
-- To spread equal rows the same way in any order, `Occurrences` counts the distinct rows of one split that have a heavy key or no
+- To spread equal rows the same way in any order, `DuplicateRowCounter` counts the distinct rows of one split that have a heavy key or no
   key: 16 to 32 bytes each. That is bounded only by the size of a split.
 - A fetch is sized by its cell's average share of a mapper's output, so data that is sorted by a band can overfill the buffer.

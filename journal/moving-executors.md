@@ -10,7 +10,7 @@ should share. But an executor holds compiled code and the night's shared columns
 1. **Spark's dynamic allocation.** Not built. It lets an executor go when it has been idle, not when another gateway needs it, so a
    busy gateway would keep everything; and it grows by pending tasks, while the planner needs its executors before the first.
 2. **A leader that hands them out.** Not built: one more thing to fail over.
-3. **Each gateway works out its own share** from what the others say five times a second. Chosen; `Claim` is the whole rule. A gateway
+3. **Each gateway works out its own share** from what the others say five times a second. Chosen; `ExecutorQuota` is the whole rule. A gateway
    with too many stops admitting, lets its queries end, and then lets the newest go. An idle one keeps them warm until another asks.
 
 On a local cluster of four one-core machines, with two clients running the triangle at each busy gateway (one run, on a shared machine):

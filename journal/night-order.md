@@ -8,7 +8,7 @@ query wait until dawn. All three need to know how long a query takes before it h
 ## Knowing the lengths
 
 Asking the planner would run every query's survey twice, so that was not tried. Analysts' queries come in families that differ only
-in their constants, so the runner strips the constants (`Shape`), tries each unseen shape at once, and takes a shape's mean time for
+in their constants, so the runner strips the constants (`QueryTemplate`), tries each unseen shape at once, and takes a shape's mean time for
 the rest. It knows nothing of tables. If every query is a shape of its own this is no better than plain turns, and no worse.
 
 ## The orders

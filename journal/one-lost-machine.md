@@ -9,14 +9,14 @@ below it went.** We closed them all.
 
 ## Five ways, each now a test
 
-Each test is in `PlacementTest`. The last column is how many of 600 simulated rounds fail when just that fix is taken out.
+Each test is in `JoinStageSchedulerTest`. The last column is how many of 600 simulated rounds fail when just that fix is taken out.
 
 | How one machine cost more than half the rows | Now | Without |
 |---|---|--:|
 | An executor arrived between the plan and the estimate. Three executors need no reserve, but the round had seats for only two | Seats and reserve are reckoned from the same count | 7 |
 | A task gave in after declining for 20 s, and took a second cell | It waits ten minutes | 8 |
-| The machine came back, was idle and so took the lost cell, and was lost again | Whoever comes after a loss gets only what the slack covers (`Roster`) | 4 |
-| The machine was not given up. Its tasks could not fetch a `GROUP BY`'s input, so Spark discarded a *healthy* executor's output, and its own too | Where cells are few, executors keep them on disk until the query ends, and make their output again without a fetch (`Homes`) | 192 |
+| The machine came back, was idle and so took the lost cell, and was lost again | Whoever comes after a loss gets only what the slack covers (`ClusterMembership`) | 4 |
+| The machine was not given up. Its tasks could not fetch a `GROUP BY`'s input, so Spark discarded a *healthy* executor's output, and its own too | Where cells are few, executors keep them on disk until the query ends, and make their output again without a fetch (`RecoveryAffinity`) | 192 |
 | Its map outputs broke off the others' fetches, which are charged again | The reserve and every grant reckon with that | 2 |
 
 The fourth fits the record best: a fetch gives up after 9 s, and an executor whose machine is not found silent only after 12.
@@ -54,7 +54,7 @@ A calm cell is about 80 s of work, and the last column includes what the dead ma
 this plan used neither thing. Timing each slice showed that the same piece took 1.8 s on one survivor and 5 to 11 s on the others. A share
 is smaller than a cell, so its packed blocks *fitted in memory,* left too little for a piece, and had it sifted. Now they go to disk first.
 
-`Cut` also lets a share end inside a piece, since eight pieces for seven survivors take as long as for four, and gives every core of a
+`FetchGroupSplit` also lets a share end inside a piece, since eight pieces for seven survivors take as long as for four, and gives every core of a
 survivor a slice. A cell is cut even if a helper is in it, and a cell that is left over after a loss on the map side may use the slack.
 None of these four was timed alone.
 

@@ -14,7 +14,7 @@ read several versions: a pivot (plain, of an earlier view, from Connect's plan c
 
 | Option | |
 |---|---|
-| Bind every plan in `PlainQueries`, by the thread's name | Misses analysis, the embedded mode, and threads that Spark starts |
+| Bind every plan in `PlainQueryInterceptor`, by the thread's name | Misses analysis, the embedded mode, and threads that Spark starts |
 | Take the version when the request arrives | Two calls to the NameNode for every heartbeat and status poll, and a script could not read its own load |
 | **Settle it at its first use, in a local property** (`VersionScope`) | Spark already hands these on to each thread that works for a request |
 
@@ -37,7 +37,7 @@ The shell repeated the text of those statements that looked like changes to the 
 | A `CALL` under way | Ended with exit code 3, "try later", though it may have been a load that was saved |
 
 More patterns would have missed the next spelling. So the shell now asks the gateway what the session holds after each statement,
-and logs the difference (`SessionLog`). Settings and variables are restored as constants. Views and functions are made again from
+and logs the difference (`SessionReplayLog`). Settings and variables are restored as constants. Views and functions are made again from
 their text, in their original order, and are then compared with what they were. We did not serialise Spark's own objects: a gateway
 that took them from a client would let an analyst past every guard.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A fault on a real cluster takes seconds, and the orders of events that matter are rare: a machine must die between one task's last
-slice and its neighbour's. `Placement` knows its host only through a small interface, so `PlacementTest` gives it a simulated one.
+slice and its neighbour's. `JoinStageScheduler` knows its host only through a small interface, so `JoinStageSchedulerTest` gives it a simulated one.
 Plans and tile counts are real. Tasks land anywhere, machines freeze, die and wake, attempts fail or run twice, outputs are lost,
 and consumers stop early. A round takes about 10 ms.
 

@@ -17,7 +17,7 @@ All four have one cause. A task's work is fixed before Spark decides where it ru
 
 So a task is only a seat, and asks for work once it is running. Drift cannot happen, since it is given the slices whose tiles are
 where it landed; orphans do not wait, since whoever asks next gets them; and the ledger is charged in the same step, before the
-fetch. The hard part is that Spark may accept any attempt at a partition. Sealing settles that; see `Placement`. `Dealer` chooses the slices.
+fetch. The hard part is that Spark may accept any attempt at a partition. Sealing settles that; see `JoinStageScheduler`. `SliceAssigner` chooses the slices.
 
 We considered a task scheduler of our own, through Spark's cluster-manager hook, to refuse offers outright. It would not work on
 a stock Spark with one setting. Declining does, and cost us [a livelock](night-sharing.md).

@@ -24,7 +24,7 @@ within a cell, any number of semi-joins is free.
 
 A slice takes the first atom's rows for a range of keys, which thins the second atom as much, and each later one more. The rows that
 are dropped cost one filter probe for each slice. Where keys have many rows, the filters pass everything and pieces are cheaper, so
-`Overflow` prices both: it follows one region through the loops for each refinement, and the planner takes the cheapest.
+`SpillCostModel` prices both: it follows one region through the loops for each refinement, and the planner takes the cheapest.
 
 Seconds in all cells, on one core of a busy machine: 24 million transfers, `--workers 64`, and `spark.hypercube.cellMemory` 129 MB, which
 is 192 million on 64 VMs scaled down. One run each.
@@ -35,7 +35,7 @@ is 192 million on 64 VMs scaled down. One run each.
 | Sifted, by unpacking each block and packing the survivors again | 55 | 35 | 46 | 111 | stopped at 96% after 133 | 44 |
 | **Sifted, by reading only the keys, and then only the survivors** | 54 | 29 | 33 | 76 | 111 | 35 |
 
-Percentages are those of the progress line, on which the join begins at 50. The second line was never committed. Unpacking and probing were over half of its time for 03, which is why `Picker` reads words in place.
+Percentages are those of the progress line, on which the join begins at 50. The second line was never committed. Unpacking and probing were over half of its time for 03, which is why `RowGatherer` reads words in place.
 On real machines, the night at 192 million on 64 VMs fell from 154 s, with the day's load, to 98 s cold without it, and takes 63 s warm ([figures](../docs/performance.md)).
 
 ## What failed
@@ -47,7 +47,7 @@ executor and not on another.
 
 **A test that never ended.** With a given number of workers the planner counts only rows, and we had removed its penalty for a layout that no key can
 refine, thinking that sifting needs none. A cell of four times the heap, with 256-byte strings, was then streamed from disk hundreds of times, and
-was stopped after half an hour. The penalty is back, and `Overflow` now prices a wide row's bytes. The test passes unchanged, in 149 s on a busy
+was stopped after half an hour. The penalty is back, and `SpillCostModel` now prices a wide row's bytes. The test passes unchanged, in 149 s on a busy
 computer; it took about 70 s before sifting, on another day, so wide rows may well have lost by it.
 
 **We had planned to mend the constants:** the bytes reckoned for a row, and Spark's fraction of the heap. Neither was touched.

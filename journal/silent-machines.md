@@ -37,8 +37,8 @@ We took the witness, in three places.
 
 | Who | Then |
 |---|---|
-| A gateway (`pulse/RollCall`) | Dismisses the executor, and tells the others with their next beat to hang up on it |
-| Every client and DataNode of HDFS (`Connections`) | Shuts its sockets to that DataNode or NameNode, so that HDFS recovers as from a crash |
+| A gateway (`heartbeat/FailureDetector`) | Dismisses the executor, and tells the others with their next beat to hang up on it |
+| Every client and DataNode of HDFS (`HdfsConnectionMonitor`) | Shuts its sockets to that DataNode or NameNode, so that HDFS recovers as from a crash |
 | The leading master's supervisor | Frees a gateway's executors, if another coordinator finds its machine silent too |
 
 Whoever is cut off finds all others silent. So the short way is taken for one machine at a time, or a quarter of the executors, and

@@ -9,16 +9,16 @@ each tuple.
 
 ## What we do
 
-- **Slots, not values** (`Tally`). The survey counts rows in 16 hash ranges for each worker, and at least 1,024. A heavy value is
+- **Slots, not values** (`KeyHistogram`). The survey counts rows in 16 hash ranges for each worker, and at least 1,024. A heavy value is
   a heavy slot. The counts are exact, add up in any order, and have the same size whether there is one heavy value or a million,
   so there is no threshold to choose and the same rows give the same plan. Values are sampled only so that EXPLAIN can name them.
-- **Dealing** (`Balance`). Slots go to buckets heaviest first, each to the lightest bucket. This costs no copies, and it also
+- **Dealing** (`BucketBalancer`). Slots go to buckets heaviest first, each to the lightest bucket. This costs no copies, and it also
   evens out the chance unevenness of hashing.
-- **Blocks with sides** (`Buckets.Split`). A slot too heavy for that gets several buckets, laid out as a small grid with a side
+- **Blocks with sides** (`BucketMap.HeavySlot`). A slot too heavy for that gets several buckets, laid out as a small grid with a side
   for each atom that holds the variable. A row takes one place along its own side and is copied along the others. Piece sizes
-  from a quarter of a bucket upwards are tried, and the lightest busiest bucket wins. If a dimension still swells, `Planner` tries
+  from a quarter of a bucket upwards are tried, and the lightest busiest bucket wins. If a dimension still swells, `GridPlanner` tries
   it with half the share.
-- **Pairs** (`HeavyPairs`, `Cuts`). Two keys that each fit their bucket can together swamp one tile. Tallies cannot see that, so a
+- **Pairs** (`HeavyPairDetector`, `GridPartitioning`). Two keys that each fit their bucket can together swamp one tile. Tallies cannot see that, so a
   sample looks for it, and demands least sides for both slots. The demand is met only if that lowers the load.
 - **Occurrences.** A row's place along its side is a hash of its values, its split, and how many equal rows came before it there.
   Equal rows scatter, and each tile gets the same multiset in whatever order the rows are read, so a retry cannot lose or double one.
@@ -106,10 +106,10 @@ tallies at 2,000 workers.
 `SkewTest` has three clearing houses, each with 11% of the payers and 11% of the payees, that never pay each other. On 250 workers
 the folded triangle has 9 buckets, and dealing made them perfectly even: a hub alone in each of three, the light keys in six. Yet
 the busiest cell had 1.28 times the mean, against a limit of 1.25. Tiles between two hubs were empty, and tiles between a hub and
-light keys 1.5 times as heavy as even ones. Tallies cannot see that, and `HeavyPairs` looks only for pairs that are too common.
+light keys 1.5 times as heavy as even ones. Tallies cannot see that, and `HeavyPairDetector` looks only for pairs that are too common.
 
-So when a table has heavy slots in two columns, `Crossings` forecasts the busiest cell of the chosen plan. If that is 5% above
-what the tallies say, `Cuts.tuned` deals again as if heavy slots weighed less or more, and keeps a gain of 2% or more. We did not
+So when a table has heavy slots in two columns, `CorrelatedSkewEstimator` forecasts the busiest cell of the chosen plan. If that is 5% above
+what the tallies say, `GridPartitioning.tuned` deals again as if heavy slots weighed less or more, and keeps a gain of 2% or more. We did not
 count the sample cell by cell: a cell has about 600 of its 16,000 entries, so the noise, 4%, would be as large as the gain. The
 sample says only how often each heavy slot meets each other one, or any light one, and the exact tallies give the rest.
 
@@ -125,5 +125,5 @@ thin, and no factor widens it: the best forecast is 1.22 times the mean, and cha
 ## Limits
 
 - Two heavy values that fall into one slot are treated as one, which costs copies that neither needs.
-- A side can spread only if exactly one atom stands on it at each variable (`Cuts.spreads`). Where atoms share a lane and that fails,
+- A side can spread only if exactly one atom stands on it at each variable (`GridPartitioning.spreads`). Where atoms share a lane and that fails,
   the planner weighs the unshared layout against it.

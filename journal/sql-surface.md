@@ -12,7 +12,7 @@ mode should behave the same, and the night is thousands of queries of under a se
    `EXPLAIN ANALYZE`, which becomes a call.
 
 For results, Spark's file writer makes a job with a committer and several files for every query, and Connect's streaming holds a
-whole result in the gateway's memory. We did not time either, and wrote `Result`: a task with few rows returns them in its reply,
+whole result in the gateway's memory. We did not time either, and wrote `ParquetResult`: a task with few rows returns them in its reply,
 and one with many writes a file of its own attempt. A small result then costs the cluster no file, and a late attempt cannot add to
 a published one.
 
@@ -30,14 +30,14 @@ so the times say little.
 So memory is flat, and a gateway's core serves about 13 such queries a second.
 
 A profile of the gateway put 13% of its samples in Spark's closure cleaner, which reads the bytecode around every lambda that it is
-given; two thirds of that came from our one `collect`. `Job` now hands Spark a class instead; the table is from after that. The rest is spread over Spark's own
+given; two thirds of that came from our one `collect`. `CollectJob` now hands Spark a class instead; the table is from after that. The rest is spread over Spark's own
 analysis, planning and scheduling.
 
 ## What failed, and wrong guesses
 
 - Spark 4.1 binds parameters by printing them into the statement and parsing it again, which for `upload` is 16 MB of hexadecimal.
   For `CALL` we bind them in the plan.
-- Connect runs a job even to return a call's one row, so `status` would have waited for an executor. `AnswerWithoutWorkers` makes
+- Connect runs a job even to return a call's one row, so `status` would have waited for an executor. `LocalProcedureResultRule` makes
   it local.
 - Closing a Connect session needs one class of MLlib. With MLlib but not all that it depends on, a query in the test of 400 clients
   failed with `NoClassDefFoundError: breeze/linalg/Matrix`. A stand-in for that one class replaced it.

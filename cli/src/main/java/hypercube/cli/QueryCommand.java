@@ -40,7 +40,7 @@ final class QueryCommand extends ClientCommand {
             names = "--repeat",
             paramLabel = "K",
             converter = PositiveNumberConverter.Count.class,
-            description = "Run K times in one engine, reusing no survey, tile or result.")
+            description = "Run K times in one engine, reusing no statistics, tile or result.")
     int repeat = 1;
 
     @Option(names = "--format", description = "Without --out, print the rows as table (the default), csv or json.")
