@@ -5,7 +5,7 @@ A reader of a stack trace could not tell what a class was for, nor always which 
 
 **The rule.** A class's name says its role, in the field's own word where there is one. The papers' words stay: atom, variable, share,
 grid, cell, tile, slice, band, fold, heavy key, split, snapshot and lease. The command line, its JSON, the settings and the error codes
-keep their names, so `survey_passes` and `SLACK_EXHAUSTED` are still there. `FileNamesTest` keeps file names unique.
+keep their names, so `survey_passes`, `ledgers` and `SLACK_EXHAUSTED` are still there. `FileNamesTest` keeps file names unique.
 
 **How.** Types and packages were renamed by a script, from a table, in one commit that did nothing else. Variables and comments followed
 package by package, because one word had several meanings: a *lane* was a routing group in the planner and a column in an index.

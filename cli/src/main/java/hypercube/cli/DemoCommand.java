@@ -101,9 +101,9 @@ final class DemoCommand extends ClientCommand {
             throws IOException {
         var batch = folder.resolve("batch");
         for (var analyst : NIGHT.entrySet()) {
-            var desk = Files.createDirectories(batch.resolve(analyst.getKey()));
+            var analystFolder = Files.createDirectories(batch.resolve(analyst.getKey()));
             for (String query : analyst.getValue()) {
-                Files.writeString(desk.resolve(query + ".sql"), sql(query + ".sql"));
+                Files.writeString(analystFolder.resolve(query + ".sql"), sql(query + ".sql"));
             }
         }
         var out = new LocalResultFolder(folder.resolve("results"));

@@ -41,7 +41,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/** One random query, taken all the way from the survey to the join, and held against the oracle. */
+/** One random query, taken all the way from the statistics to the join, and held against the oracle. */
 final class Trial {
     /** What a trial can meet. The first six are switched on and off by the low bits of its seed. */
     enum Feature {
@@ -99,7 +99,7 @@ final class Trial {
         StatisticsCollector statistics = statistics(splits);
         assertTrue(statistics.passes() <= 2 * problem.query().size(), "at most two passes for each atom");
         if (statistics.isEmpty()) {
-            assertEquals(Map.of(), expected, "the survey found nothing to join");
+            assertEquals(Map.of(), expected, "the statistics found nothing to join");
             return Set.of();
         }
         GridPlan plan = plan(statistics);

@@ -17,7 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An input that may differ each time it is computed is computed once, so the survey and the shuffle see the same rows. */
+/**
+ * An input that may differ each time it is computed is computed once, so the statistics and the shuffle see the same
+ * rows.
+ */
 @Tag("slow")
 class ChanceInputTest {
     private static final AtomicLong ROLLS = new AtomicLong();

@@ -32,12 +32,12 @@ public final class BackgroundThreads {
     /** Works through the items on at most {@code threadCount} threads, and returns or throws once all have stopped. */
     public static <T> void forEach(List<T> items, int threadCount, Consumer<T> work) {
         var next = new AtomicInteger();
-        Runnable lane = () -> {
+        Runnable worker = () -> {
             for (int index = next.getAndIncrement(); index < items.size(); index = next.getAndIncrement()) {
                 work.accept(items.get(index));
             }
         };
-        var all = Stream.generate(() -> run(lane)).limit(Math.min(threadCount, items.size()));
+        var all = Stream.generate(() -> run(worker)).limit(Math.min(threadCount, items.size()));
         CompletableFuture.allOf(all.toArray(CompletableFuture[]::new)).join();
     }
 

@@ -69,19 +69,19 @@ public final class EstimateBuilder {
 
     private List<String> filterNotes() {
         double stated = Arrays.stream(statedRows).sum();
-        double surveyed =
+        double counted =
                 collector.unpruned().stream().mapToDouble(AtomStatistics::rows).sum();
         List<String> notes = new ArrayList<>();
-        if (surveyed < 0.99 * stated) {
+        if (counted < 0.99 * stated) {
             notes.add("Filters derived from the conditions, and sending equal rows once, leave %,.0f of %,.0f rows."
-                    .formatted(surveyed, stated));
+                    .formatted(counted, stated));
         }
         if (collector.filters() > 0) {
             double pruned = collector.profiles().stream()
                     .mapToDouble(AtomStatistics::rows)
                     .sum();
             notes.add("Pruning by %d key filters, of %,d bytes over all workers, leaves %,.0f of %,.0f rows."
-                    .formatted(collector.filters(), collector.filterBytes(), pruned, surveyed));
+                    .formatted(collector.filters(), collector.filterBytes(), pruned, counted));
         }
         return notes;
     }

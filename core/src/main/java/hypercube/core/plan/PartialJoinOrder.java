@@ -216,8 +216,8 @@ final class PartialJoinOrder {
             all += cardinality.matches(atom);
         }
         double proposals = cardinality.proposals(proposer, variable);
-        double sifting = Math.min(FILTER_NANOS * all, proposals * (ROW_NANOS + SEARCH_STEP_NANOS * Math.log(all)));
-        nanos += cardinality.tuples() * (INTERSECTION_NANOS + sifting);
+        double filtering = Math.min(FILTER_NANOS * all, proposals * (ROW_NANOS + SEARCH_STEP_NANOS * Math.log(all)));
+        nanos += cardinality.tuples() * (INTERSECTION_NANOS + filtering);
         intermediates += cardinality.tuples();
         steps.add(new JoinOrder.Intersect(variable, sides));
         cardinality.propose(proposer, variable);

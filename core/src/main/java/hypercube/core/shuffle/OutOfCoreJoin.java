@@ -98,7 +98,7 @@ final class OutOfCoreJoin {
             while (position < blocks.size() && (gatherer.size() == 0 || bytes < allowance)) {
                 join.yieldToOthers();
                 gatherer.open(blocks.get(position++), atom);
-                sift(gatherer);
+                applyFilters(gatherer);
                 gatherer.take();
                 bytes = schema.pickedBytes(gatherer);
             }
@@ -124,7 +124,7 @@ final class OutOfCoreJoin {
             return within;
         }
 
-        private void sift(RowGatherer gatherer) {
+        private void applyFilters(RowGatherer gatherer) {
             if (depth == 0 && join.order().partitioner().outOfCore()) {
                 keepParts(gatherer);
             }

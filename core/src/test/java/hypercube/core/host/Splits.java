@@ -21,7 +21,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The side of a host that reads: a problem's tables, each cut into splits, to be surveyed and mapped. */
+/** The side of a host that reads: a problem's tables, each cut into splits, for the statistics and the map stage. */
 public final class Splits implements InputScanner {
     /** What the mappers wrote: for each segment, the bytes of each tile. */
     public record Mapped(TileTotals totals, List<byte[][]> segments) {}

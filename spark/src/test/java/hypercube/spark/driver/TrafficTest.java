@@ -14,8 +14,8 @@ class TrafficTest {
     private final Traffic traffic = new Traffic();
 
     /**
-     * A placement counts the rounds while it holds its own lock, and needs that lock to say how much memory it holds. So
-     * its answer may have to wait until another thread has counted the rounds.
+     * A join's scheduler counts the rounds while it holds its own lock, and needs that lock to say how much memory it
+     * holds. So its answer may have to wait until another thread has counted the rounds.
      */
     @Test
     void roundsCanBeCountedWhileAJoinIsAskedForItsMemory() {
