@@ -25,6 +25,10 @@ public record CodedFailure(ErrorCode code, String message) {
             + "|RETRIES_EXCEEDED|INVALID_HANDLE\\.|INTERNAL: (RST_STREAM|Encountered end-of-stream|Connection closed)"
             + "|StatusRuntimeException: (UNKNOWN\\b|INTERNAL: (http2 exception|Abrupt GOAWAY))");
 
+    /** Nothing but stopping interrupts the thread that creates and serialises tasks. */
+    private static final Pattern STOPPED_SPARK = Pattern.compile("stopped SparkContext|Spark was stopped"
+            + "|SparkContext (was shut down|has been shutdown)|Task (creation|serialization) failed: \\S*Interrupt");
+
     public static CodedFailure of(Throwable thrown) {
         List<Throwable> causes = Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
                 .limit(MAX_CAUSES)
@@ -39,6 +43,10 @@ public record CodedFailure(ErrorCode code, String message) {
                         .flatMap(cause -> recognise(cause).stream())
                         .findFirst())
                 .orElseGet(() -> new CodedFailure(ErrorCode.FAILED, firstLine(thrown)));
+    }
+
+    public static CodedFailure ofStoppingGateway(Throwable thrown) {
+        return new CodedFailure(ErrorCode.GATEWAY_UNAVAILABLE, "The gateway is stopping: " + firstLine(thrown));
     }
 
     public int exitCode() {
@@ -66,9 +74,8 @@ public record CodedFailure(ErrorCode code, String message) {
         if (LOST_GATEWAY.matcher(text).find()) {
             return found(ErrorCode.GATEWAY_UNAVAILABLE, "The gateway does not answer: " + firstLine(cause));
         }
-        if (text.matches(
-                "(?s).*(stopped SparkContext|SparkContext (was shut down|has been shutdown)|Spark was stopped).*")) {
-            return found(ErrorCode.GATEWAY_UNAVAILABLE, "The gateway is stopping: " + firstLine(cause));
+        if (STOPPED_SPARK.matcher(text).find()) {
+            return Optional.of(ofStoppingGateway(cause));
         }
         if (cause instanceof AnalysisException analysis) {
             return found(ErrorCode.BAD_SQL, gist(analysis.getMessage()));

@@ -3,13 +3,28 @@ package hypercube.gateway;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import hypercube.gateway.client.SessionFactory;
 import hypercube.store.error.ErrorCode;
+import java.io.Externalizable;
+import java.io.ObjectInput;
+import java.io.ObjectOutput;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.SparkException;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.VoidFunction;
+import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
 class CodedFailureTest {
@@ -30,6 +45,45 @@ class CodedFailureTest {
         assertLost(() -> spark.range(1).collectAsList());
     }
 
+    /** Spark stops its scheduler's thread by an interruption, which fails the job that the thread is submitting. */
+    @Test
+    @Timeout(120)
+    void soIsOneThatStopsWhileItSubmitsTheQuery() throws InterruptedException {
+        var spark = SparkSession.builder()
+                .master("local[1]")
+                .config("spark.ui.enabled", false)
+                .create();
+        var rows = JavaSparkContext.fromSparkContext(spark.sparkContext()).parallelize(List.of(1));
+        var running = CompletableFuture.runAsync(() -> rows.foreach(new HoldsUpTheScheduler()));
+        HoldsUpTheScheduler.HELD.await();
+        spark.stop();
+
+        assertLost(running::join);
+    }
+
+    /** A query that is still being planned then fails in any of many ways, such as a NullPointerException. */
+    @Test
+    @Timeout(120)
+    void soIsOneThatStopsWhileItPlansTheQuery(@TempDir Path home) throws InterruptedException {
+        var spark = SessionFactory.embedded(home);
+        var slowToPlan = "SELECT max(id) FROM range(9) WHERE id < (SELECT length(held()) FROM VALUES (1))";
+        var planning = new CountDownLatch(1);
+        var stopped = new CountDownLatch(1);
+        UDF0<String> held = () -> {
+            planning.countDown();
+            stopped.await();
+            return "";
+        };
+        spark.udf().register("held", held, DataTypes.StringType);
+        var running = CompletableFuture.runAsync(
+                () -> SessionFactory.call(spark, "CALL show(:sql)", Map.of("sql", slowToPlan)));
+        planning.await();
+        spark.stop();
+        stopped.countDown();
+
+        assertLost(running::join);
+    }
+
     /** Whatever the request was, it may have been carried out. */
     @Test
     void aConnectionThatClosesUnderARequestIsALostGateway() {
@@ -41,5 +95,28 @@ class CodedFailureTest {
     private static void assertLost(Executable query) {
         var failure = CodedFailure.of(assertThrows(Exception.class, query));
         assertEquals(ErrorCode.GATEWAY_UNAVAILABLE, failure.code(), failure.message());
+    }
+
+    /** A task that the scheduler's thread never finishes serialising. */
+    public static final class HoldsUpTheScheduler implements VoidFunction<Integer>, Externalizable {
+        static final CountDownLatch HELD = new CountDownLatch(1);
+
+        @Override
+        public void call(Integer row) {}
+
+        @Override
+        public void writeExternal(ObjectOutput out) {
+            if (Thread.currentThread().getName().equals("dag-scheduler-event-loop")) {
+                HELD.countDown();
+                try {
+                    Thread.sleep(Long.MAX_VALUE);
+                } catch (InterruptedException stopped) {
+                    throw ExceptionUtils.asRuntimeException(stopped);
+                }
+            }
+        }
+
+        @Override
+        public void readExternal(ObjectInput in) {}
     }
 }

@@ -122,10 +122,11 @@ public final class QueryLifecycle {
     /** Returns what to throw at the client. */
     public CodedException fail(Throwable thrown) {
         CodedFailure seen = CodedFailure.of(thrown);
-        // A load that was stopped while it published may still have been published.
+        // A load that was stopped while it published may still have been published. Any other query that a stopping
+        // Spark has broken, in whichever way, may be sent to another gateway.
         CodedFailure why = seen.code() == ErrorCode.OUTCOME_UNKNOWN
                 ? seen
-                : query.stopped().getNow(seen);
+                : query.stopped().getNow(spark.isStopped() ? CodedFailure.ofStoppingGateway(thrown) : seen);
         if (why.code() == ErrorCode.FAILED) {
             ServerContext.LOG.warn("Query {} failed", query.request().id(), thrown);
         }
