@@ -166,6 +166,18 @@ class FailoverTest {
                         .code());
     }
 
+    /** Only a remote client looks columns up by their names, and this class has a gateway at hand. */
+    @Test
+    void aResultMayHaveTwoColumnsOfOneName() {
+        var client = new Client("");
+        assertEquals("1,2,3", client.ask("SELECT *, 3 AS X_1 FROM t a JOIN t b ON b.x = a.x + 1"));
+        assertEquals("x,x,X_1", client.printed.lines().findFirst().orElseThrow());
+        assertEquals(
+                "[{x:1,x_1:2}]",
+                client.ask("SELECT array(struct(a.x, b.x)) FROM t a JOIN t b ON b.x = a.x + 1")
+                        .replace("\"", ""));
+    }
+
     private static CodedFailure failureOf(Client client, String sql) {
         return CodedFailure.of(assertThrows(RuntimeException.class, () -> client.ask(sql)));
     }

@@ -12,10 +12,8 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.Dataset;
@@ -89,22 +87,16 @@ public record ParquetResult(byte[] head, List<Path> parts, long rows) {
         }
     }
 
-    /** Parquet readers refuse two columns of one name, so the second {@code src} becomes {@code src_1}. */
     private static StructType storable(StructType schema) {
-        var taken = new HashSet<String>();
         var storable = new StructType();
-        for (StructField column : schema.fields()) {
+        for (StructField column : ColumnNames.distinct(schema).fields()) {
             if (!new ParquetFileFormat().supportDataType(column.dataType())) {
                 throw new CodedException(
                         ErrorCode.BAD_SQL,
                         "Parquet cannot hold the column %s, of type %s. Cast it to another type."
                                 .formatted(column.name(), column.dataType().sql()));
             }
-            String name = column.name();
-            for (int copy = 1; !taken.add(name.toLowerCase(Locale.ROOT)); copy++) {
-                name = column.name() + "_" + copy;
-            }
-            storable = storable.add(name, column.dataType().asNullable());
+            storable = storable.add(column.name(), column.dataType().asNullable());
         }
         return storable;
     }

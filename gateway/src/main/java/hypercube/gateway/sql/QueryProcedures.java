@@ -11,6 +11,7 @@ import hypercube.core.report.QueryEstimate;
 import hypercube.gateway.Json;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.TrackedQuery;
+import hypercube.gateway.result.ColumnNames;
 import hypercube.gateway.result.ParquetResult;
 import hypercube.gateway.result.ResultPreview;
 import hypercube.gateway.result.ResultPublisher;
@@ -108,7 +109,8 @@ final class QueryProcedures {
 
     private static ProcedureResult show(ProcedureCall call, QueryLifecycle run, Dataset<Row> query) throws Exception {
         ResultPreview preview = preview(run, query, (int) call.number("max_rows", 1000, 0, MAX_SHOWN_ROWS));
-        return new ProcedureResult(query.schema(), preview.first().toArray(InternalRow[]::new));
+        return new ProcedureResult(
+                ColumnNames.distinct(query.schema()), preview.first().toArray(InternalRow[]::new));
     }
 
     private static ProcedureResult publish(ProcedureCall call, QueryLifecycle run, Dataset<Row> query)
