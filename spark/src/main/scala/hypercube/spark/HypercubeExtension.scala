@@ -5,7 +5,7 @@ import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
-import org.apache.spark.sql.hypercube.PlanInternals
+import org.apache.spark.sql.hypercube.{PlanInternals, RebuildLostCaches}
 
 /** Installs the join: `spark.sql.extensions=hypercube.spark.HypercubeExtension`. */
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
@@ -16,6 +16,7 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPlanNormalizationRule(session => new MarkUnrepeatable(session.asInstanceOf[SparkSession]))
     extensions.injectOptimizerRule(_ => SettleMarks)
     extensions.injectOptimizerRule(_ => KeepFloatingPointOrder)
+    extensions.injectPreCBORule(session => new RebuildLostCaches(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => ReopenBlocks)
     extensions.injectPreCBORule(session => new ComputeOnce(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => RecogniseBlocks)

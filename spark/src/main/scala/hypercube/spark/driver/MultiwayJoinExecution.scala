@@ -14,6 +14,7 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.SQLExecution
+import org.apache.spark.sql.hypercube.ReplicatedRdd
 
 /**
  * Executes one multiway join, on the driver: it collects statistics, plans, maps, reports the estimate, and joins.
@@ -74,6 +75,7 @@ private[spark] final class MultiwayJoinExecution(
   def prepare(totals: Option[GroupedOutput], listener: QueryListener): () => RDD[InternalRow] = {
     listener.follow(progress)
     listener.moved(inputs.copiedRows)
+    if (ReplicatedRdd.under(inputs.scan).exists(_.lacksACopy)) progress.addNote(ReplicatedRdd.OneCopyWarning)
     val ticket = runtime.traffic.enter()
     val place = new runtime.procession.Place
     def leaveQueues(): Unit = {

@@ -3,12 +3,12 @@ package org.apache.spark.scheduler.hypercube
 import java.util.Properties
 import java.util.concurrent.{CompletableFuture, TimeUnit}
 
-import scala.collection.mutable
 import scala.concurrent.{ExecutionContext, Future, Promise}
 
 import org.apache.spark.{ShuffleDependency, SparkContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.{JobWaiter, TaskSchedulerImpl}
+import org.apache.spark.sql.hypercube.Lineage
 
 /** A job that is being submitted to Spark, with all the RDDs and shuffles that it may compute or read. */
 final class SparkJob private[hypercube] (
@@ -21,12 +21,7 @@ final class SparkJob private[hypercube] (
   /** The local properties of the thread that submitted it. */
   val properties: Properties = Option(submittedWith).getOrElse(new Properties)
 
-  val rdds: Seq[RDD[_]] = {
-    val found = mutable.LinkedHashSet.from[RDD[_]](results)
-    val unvisited = mutable.Stack.from[RDD[_]](results)
-    while (unvisited.nonEmpty) unvisited.pop().dependencies.map(_.rdd).filter(found.add(_)).foreach(unvisited.push(_))
-    found.toSeq
-  }
+  val rdds: Seq[RDD[_]] = Lineage.of(results: _*)
 
   def shuffles: Seq[ShuffleDependency[_, _, _]] =
     outputs ++ rdds.flatMap(_.dependencies).collect { case shuffle: ShuffleDependency[_, _, _] => shuffle }

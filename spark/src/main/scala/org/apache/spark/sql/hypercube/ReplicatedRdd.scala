@@ -1,12 +1,14 @@
 package org.apache.spark.sql.hypercube
 
+import scala.annotation.tailrec
 import scala.concurrent.duration._
 import scala.reflect.ClassTag
 
 import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, SparkEnv, SparkException, TaskContext}
+import org.apache.spark.internal.Logging
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.ExecutorCacheTaskLocation
-import org.apache.spark.storage.{BlockManager, RDDBlockId, StorageLevel}
+import org.apache.spark.storage.{BlockId, BlockManager, RDDBlockId, StorageLevel}
 
 /**
  * Rows that might differ if they were computed again. Two executors store each partition, so that either may be lost.
@@ -18,7 +20,19 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
   @transient private var stored: Array[ReplicatedRdd.Stored] = _
 
   /** How many rows were sent to a second executor. */
-  def copiedRows: Long = if (context.isLocal) 0 else stored.map(_.rows).sum
+  def copiedRows: Long = stored.filter(_.isCopied).map(_.rows).sum
+
+  /** Whether no second executor took some partition. In local mode there is no executor to lose. */
+  def lacksACopy: Boolean = !context.isLocal && !stored.forall(_.isCopied)
+
+  /** Whether every copy of some partition is gone. */
+  private[hypercube] def isLost: Boolean =
+    context.env.blockManager.master.getLocations(stored.map[BlockId](_.block)).exists(_.isEmpty)
+
+  /** Whether a lazy checkpoint has yet to read the rows. No job tells of one before it is first used. */
+  private def isAwaited: Boolean = context.getPersistentRDDs.values
+    .filter(rdd => rdd.checkpointData.isDefined && !rdd.isCheckpointed)
+    .exists(ReplicatedRdd.under(_).contains(this))
 
   override protected def getPartitions: Array[Partition] = stored.toArray
 
@@ -34,12 +48,19 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
   }
 }
 
-object ReplicatedRdd {
+object ReplicatedRdd extends Logging {
+  val OneCopyWarning: String = "Rows that cannot be computed again are stored on only one executor, since no other " +
+    "took a copy. The query fails if that executor is lost."
+
   private val MostFailedPeers = 3
   private val LongestRetrying = 10.seconds
   private val RetryMillis = 200L
 
-  private final case class Stored(index: Int, block: RDDBlockId, location: String, rows: Long) extends Partition
+  private final case class Stored(index: Int, block: RDDBlockId, location: String, rows: Long, isCopied: Boolean)
+      extends Partition
+
+  /** Those that the RDD is computed from. */
+  def under(rdd: RDD[_]): Seq[ReplicatedRdd[_]] = Lineage.of(rdd).collect { case stored: ReplicatedRdd[_] => stored }
 
   /**
    * Computes the batches of rows now.
@@ -51,8 +72,9 @@ object ReplicatedRdd {
     val replicated = new ReplicatedRdd[T](context)
     context.cleaner.foreach(_.registerRDDForCleanup(replicated))
     val id = replicated.id
-    own(() => if (!context.isStopped) context.unpersistRDD(id, blocking = false))
+    own(() => if (!context.isStopped && !replicated.isAwaited) context.unpersistRDD(id, blocking = false))
     replicated.stored = context.runJob(batches, store(id, !context.isLocal, rowsIn) _)
+    if (replicated.lacksACopy) logWarning(OneCopyWarning)
     replicated
   }
 
@@ -65,20 +87,26 @@ object ReplicatedRdd {
     if (!blocks.putIterator(block, batches.tapEach(rows += rowsIn(_)), StorageLevel.MEMORY_AND_DISK)) {
       throw new SparkException(s"$block could not be stored")
     }
-    if (twice) copyToPeer(blocks, block)
+    val isCopied = twice && copyToPeer(blocks, block)
     val here = blocks.blockManagerId
-    Stored(task.partitionId(), block, ExecutorCacheTaskLocation(here.host, here.executorId).toString, rows)
+    Stored(task.partitionId(), block, ExecutorCacheTaskLocation(here.host, here.executorId).toString, rows, isCopied)
   }
 
   /**
    * A storage level of two copies would choose among the peers of up to a minute ago. There may have been none then, or
    * their ports may now belong to another gateway's executors. This asks the driver for them afresh. A peer may be
-   * just coming or going, so a copy that fails is tried again for a while.
+   * just coming or going, so a copy that fails is tried again for a while. Tells whether one succeeded.
    */
-  private def copyToPeer(blocks: BlockManager, block: RDDBlockId): Unit = {
+  private def copyToPeer(blocks: BlockManager, block: RDDBlockId): Boolean = {
     val giveUp = LongestRetrying.fromNow
-    def isCopied = blocks.replicateBlock(block, Set.empty, maxReplicas = 2, Some(MostFailedPeers))
     def hasPeers = blocks.master.getPeers(blocks.blockManagerId).nonEmpty
-    while (!isCopied && hasPeers && giveUp.hasTimeLeft()) Thread.sleep(RetryMillis)
+    @tailrec def attempt(): Boolean =
+      if (blocks.replicateBlock(block, Set.empty, maxReplicas = 2, Some(MostFailedPeers))) true
+      else if (!hasPeers || giveUp.isOverdue()) false
+      else {
+        Thread.sleep(RetryMillis)
+        attempt()
+      }
+    attempt()
   }
 }
