@@ -64,6 +64,16 @@
                   <commandlineArgs>strike --seed 1 --machines 4 --transfers 300000 --seconds 80</commandlineArgs>
                 </configuration>
               </execution>
+              <execution>
+                <id>one-core-run</id>
+                <phase>integration-test</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <commandlineArgs>strike --seed 2 --cores 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor freeze_executor</commandlineArgs>
+                </configuration>
+              </execution>
             </executions>
           </plugin>
         </plugins>
