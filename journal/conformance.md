@@ -28,7 +28,7 @@ right answer, so the rows are compared in order and nothing needs excusing.
 
 ## What was found
 
-- **The optimiser's rules were not idempotent.** `ReopenBlocks` undid what `RecogniseBlocks` had just made. Spark checks this only if
+- **The optimiser's rules were not idempotent.** `ReopenSubqueryJoins` undid what `RecogniseMultiJoins` had just made. Spark checks this only if
   `spark.testing` is set, which validation of plan changes does not imply, and then every query with an inner join failed. Blocks are now
   reopened only if the plan still has one to recognise. The module sets `spark.testing`.
 - **A key from a Python UDF made a Cartesian product.** A cell cannot call Python, so `udf(a.x) = udf(b.y)` was tested after the round, on

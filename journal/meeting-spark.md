@@ -40,7 +40,7 @@ The audit had only the first. These ways out were thought through, and only the 
 | Break ties by all the other columns | It does nothing for `first()` or floating sums, and copies that keep different columns break ties differently |
 | **Compute the part once, and store it** | |
 
-`ComputeOnce` replaces the copies by readers of one stored result. Copies of a subquery can be recognised afterwards, since they are
+`MaterializeCopiedSubplans` replaces the copies by readers of one stored result. Copies of a subquery can be recognised afterwards, since they are
 still equal. The other two cannot, so `MarkUnrepeatable` marks them before the optimiser runs. Parts that `Repeatability` knows to
 be safe, such as counts, exact sums and ranks, are copied as before. A view or a DataFrame that is used twice is still computed
 twice, unless its choice lies above a join: there our order is less steady than Spark's, and `monotonically_increasing_id()` numbered each
@@ -56,7 +56,7 @@ and so does losing the only one, if there was no second executor to take it. [Th
 
 ## "The logical plan shows how a block's output will be read"
 
-`ReadOutputOnce` guessed from the logical plan where Spark would read twice, and put a shuffle there. It ran too early to see the
+`ShuffleBeforeRereadingJoin` guessed from the logical plan where Spark would read twice, and put a shuffle there. It ran too early to see the
 nested loops that LATERAL and NOT IN become, so those used up the slack. And under a LIMIT it shuffled rows that were already sorted.
 It is now a rule over the physical plan, and shuffles directly above the block, where order means nothing.
 
@@ -95,7 +95,7 @@ faults in under an hour, and the fuzzer added seven. Several were made by the fi
 | Fault | Effect | Mended by |
 |---|---|---|
 | Spark moves a projection below a LIMIT, turns its subquery into a join, and drops the sort | **Wrong rows**, even in one process | A fence above such a LIMIT |
-| A join's task that is run again gives its rows in another order, and `rand()` then sends them to other reducers | **Rows lost and repeated** after a lost executor: 188,164 distinct of 200,000 | `SortBeforeDrawing` |
+| A join's task that is run again gives its rows in another order, and `rand()` then sends them to other reducers | **Rows lost and repeated** after a lost executor: 188,164 distinct of 200,000 | `SortBeforeRandomValues` |
 | `rings()` gave each hop its own copy of a table with a LIMIT | **Wrong rings** | Its table is a WITH |
 | Spark renumbers nested WITH definitions, and confuses old numbers with new in a JVM's first queries | **The wrong definition was read** | The old numbers start at 2^32 |
 | Spark itself computes only one of `x + y + z` and `x + z + y` | **Wrong last digit**, and so wrong matches | `KeepFloatingPointOrder` |

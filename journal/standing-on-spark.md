@@ -33,7 +33,7 @@ implementation that could disagree. It costs 8 bytes a row for a hashed key.
 ## What bit us
 
 - Spark reads an input twice for `ORDER BY`, and partition by partition for `LIMIT`. Either would fetch the tiles again and break
-  the 1.5x promise, so `ReadOutputOnce` puts a shuffle between.
+  the 1.5x promise, so `ShuffleBeforeRereadingJoin` puts a shuffle between.
 - The first version dropped `IS NOT NULL` from the filter that it gave the scan, and so called a guarded function on NULL. It also
   took two `VALUES` lists that differed only in -0.0 for one table. The independent tests found both.
 - Spark writes constants into generated code, so every variant of a night's query was compiled anew on every executor. Ours are

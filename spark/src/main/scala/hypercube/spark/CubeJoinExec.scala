@@ -1,6 +1,7 @@
 package hypercube.spark
 
 import hypercube.spark.recognise.{CubeJoin, GroupedOutput, Materialized, MultiJoin, SharedSubplan}
+import hypercube.spark.rules.RecogniseMultiJoins
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -34,7 +35,8 @@ private final class PlanCubeJoins(session: SparkSession) extends SparkStrategy {
       Seq(CubeJoinExec(cube.output, cube.block, cube.totals)(cube))
     case Materialized(output, shared) => Seq(MaterializedExec(output, shared))
     case join: Join =>
-      if (!isAdapting(join)) QueryStatsRegistry.current(session).foreach(_.leftToSpark(RecogniseBlocks.whyNot(join)))
+      if (!isAdapting(join))
+        QueryStatsRegistry.current(session).foreach(_.leftToSpark(RecogniseMultiJoins.whyNot(join)))
       Nil
     case _ => Nil
   }

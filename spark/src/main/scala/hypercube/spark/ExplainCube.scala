@@ -7,6 +7,7 @@ import hypercube.core.report.{JoinEstimate, QueryEstimate}
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.driver.{JoinProgress, MultiwayJoinExecution}
 import hypercube.spark.recognise.{CubeJoin, Materialized, MultiJoin, Repeatability, SharedSubplan}
+import hypercube.spark.rules.RecogniseMultiJoins
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.{Row, SparkSession, classic}
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -70,7 +71,7 @@ private object ExplainCube extends SparkStrategy {
         visit(loop.anchor)
         leftOut += "the joins of a recursion, since they run once for each of its steps"
       case _ =>
-        for (join <- Some(plan).collect { case join: Join => join }) fallbacks += RecogniseBlocks.whyNot(join)
+        for (join <- Some(plan).collect { case join: Join => join }) fallbacks += RecogniseMultiJoins.whyNot(join)
         (plan.children ++ plan.subqueries).foreach(visit)
     }
     session.withActive(visit(optimised))

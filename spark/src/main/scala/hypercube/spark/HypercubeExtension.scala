@@ -1,6 +1,7 @@
 package hypercube.spark
 
 import hypercube.spark.rings.RingsFunction
+import hypercube.spark.rules._
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
@@ -17,15 +18,16 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectOptimizerRule(_ => SettleMarks)
     extensions.injectOptimizerRule(_ => KeepFloatingPointOrder)
     extensions.injectPreCBORule(session => new RebuildLostCaches(session.asInstanceOf[SparkSession]))
-    extensions.injectPreCBORule(_ => ReopenBlocks)
-    extensions.injectPreCBORule(session => new ComputeOnce(session.asInstanceOf[SparkSession]))
-    extensions.injectPreCBORule(_ => RecogniseBlocks)
+    extensions.injectPreCBORule(_ => ReopenSubqueryJoins)
+    extensions.injectPreCBORule(session => new MaterializeCopiedSubplans(session.asInstanceOf[SparkSession]))
+    extensions.injectPreCBORule(_ => RecogniseMultiJoins)
     extensions.injectPreCBORule(_ => HashBeforeRandomSplit)
     extensions.injectPreCBORule(_ => HideRowCountOfOffset)
     extensions.injectPlannerStrategy(session => new PlanCubeJoins(session.asInstanceOf[SparkSession]))
     extensions.injectPlannerStrategy(_ => ExplainCube)
     extensions.injectPlannerStrategy(_ => PlanUnknownRowCount)
-    Seq(KeepOrderUnderLimit, ReadOutputOnce, SortBeforeDrawing).foreach(injectExchangeRule(extensions, _))
+    Seq(KeepOrderUnderLimit, ShuffleBeforeRereadingJoin, SortBeforeRandomValues).foreach(
+      injectExchangeRule(extensions, _))
     extensions.injectQueryStageOptimizerRule(new CountOtherRows(_))
     extensions.injectTableFunction(RingsFunction.description)
   }

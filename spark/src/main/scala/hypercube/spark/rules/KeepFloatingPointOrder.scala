@@ -1,5 +1,6 @@
-package hypercube.spark
+package hypercube.spark.rules
 
+import hypercube.spark.HypercubeSettings
 import hypercube.spark.codegen.WordTypes
 import hypercube.spark.recognise.Rounded
 import org.apache.spark.sql.catalyst.expressions.{Add, Expression, Multiply}
@@ -14,7 +15,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.BINARY_ARITHMETIC
  * Spark compares a chain of sums or products as a set of terms, and computes only one of two columns, filters or
  * exchanges that differ just in their order. A mark on each partial result ends the chain there.
  */
-private object KeepFloatingPointOrder extends Rule[LogicalPlan] {
+private[spark] object KeepFloatingPointOrder extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!HypercubeSettings.isEnabled(conf)) plan
     else

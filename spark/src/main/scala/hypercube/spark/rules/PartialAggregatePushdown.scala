@@ -1,4 +1,4 @@
-package hypercube.spark
+package hypercube.spark.rules
 
 import hypercube.spark.recognise.GroupedOutput
 import org.apache.spark.sql.catalyst.expressions._

@@ -1,4 +1,4 @@
-package hypercube.spark
+package hypercube.spark.rules
 
 import scala.annotation.tailrec
 import scala.collection.mutable
@@ -18,9 +18,9 @@ import org.apache.spark.sql.types.DataType
  * Spark copies such parts freely, and at best its reuse of exchanges makes the copies agree. A block's inputs are
  * planned apart, where no exchange is reused, so two copies of a LIMIT through ties would keep different rows.
  */
-private final class ComputeOnce(session: SparkSession) extends Rule[LogicalPlan] {
+private[spark] final class MaterializeCopiedSubplans(session: SparkSession) extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    shareFenced(if (RecogniseBlocks.appliesTo(plan)) share(plan) else plan)
+    shareFenced(if (RecogniseMultiJoins.appliesTo(plan)) share(plan) else plan)
 
   private def shareFenced(plan: LogicalPlan): LogicalPlan = {
     val shared = mutable.Map.empty[AnyRef, SharedSubplan]

@@ -1,5 +1,6 @@
-package hypercube.spark
+package hypercube.spark.rules
 
+import hypercube.spark.{CubeJoinExec, HypercubeSettings}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{SortExec, SparkPlan}
@@ -13,7 +14,7 @@ import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
  * order. If a lost map output were made again with other values, its rows would go to other reducers than before, and
  * those that had finished would miss some and repeat others. So the rows are sorted before anything is drawn for them.
  */
-private object SortBeforeDrawing extends Rule[SparkPlan] {
+private[spark] object SortBeforeRandomValues extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
     case exchange: ShuffleExchangeExec
         if exchange.outputPartitioning.numPartitions > 1 && HypercubeSettings.isEnabled(conf) =>

@@ -1,4 +1,4 @@
-package hypercube.spark
+package hypercube.spark.rules
 
 import scala.collection.mutable
 import scala.util.Try
@@ -17,12 +17,12 @@ import org.apache.spark.sql.types.ObjectType
 
 /**
  * Marks the unrepeatable parts of a query that Spark's optimiser is about to copy. It would go on to prune each copy
- * differently, and [[ComputeOnce]] could then no longer tell that they were one. What is cached is left alone,
+ * differently, and [[MaterializeCopiedSubplans]] could then no longer tell that they were one. What is cached is left alone,
  * since Spark would not know it again.
  */
-private final class MarkUnrepeatable(session: SparkSession) extends Rule[LogicalPlan] {
+private[spark] final class MarkUnrepeatable(session: SparkSession) extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    if (RecogniseBlocks.appliesTo(plan))
+    if (RecogniseMultiJoins.appliesTo(plan))
       fenceTopRows(fenceOuterRows(keepFromInlining(hoistDefinitions(nameTwins(plan)))))
     else plan
 

@@ -1,4 +1,4 @@
-package hypercube.spark
+package hypercube.spark.rules
 
 import org.apache.spark.sql.catalyst.expressions.SortOrder
 import org.apache.spark.sql.catalyst.plans.physical.{RangePartitioning, SinglePartition}
@@ -13,7 +13,7 @@ import org.apache.spark.sql.execution.python.EvalPythonExec
  * Spark plans a top-N only where at most one projection lies between the two. Otherwise it sorts into many partitions,
  * gathers those in whatever order they arrive, and keeps the wrong rows. Here the sort ends in one partition instead.
  */
-private object KeepOrderUnderLimit extends Rule[SparkPlan] {
+private[spark] object KeepOrderUnderLimit extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = plan.transformDown {
     case cut @ (_: GlobalLimitExec | _: CollectLimitExec) =>
       cut.mapChildren(sortedInOnePartition(cut.asInstanceOf[LimitExec].limit))

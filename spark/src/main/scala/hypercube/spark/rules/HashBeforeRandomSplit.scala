@@ -1,4 +1,4 @@
-package hypercube.spark
+package hypercube.spark.rules
 
 import hypercube.spark.recognise.{CubeJoin, Materialized}
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project, RepartitionByExpression, Sample, Sort}
@@ -8,7 +8,7 @@ import org.apache.spark.sql.catalyst.rules.Rule
  * `randomSplit` sorts each partition, and trusts it to hold the same rows for every split. A block fills its partitions
  * differently each time, and so may change how adaptive execution merges any above it. So the rows are dealt out by hash.
  */
-private object HashBeforeRandomSplit extends Rule[LogicalPlan] {
+private[spark] object HashBeforeRandomSplit extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp { case sample: Sample =>
     sample.mapChildren(hashedBelowSort)
   }

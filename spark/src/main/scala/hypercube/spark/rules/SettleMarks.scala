@@ -1,4 +1,4 @@
-package hypercube.spark
+package hypercube.spark.rules
 
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
@@ -12,7 +12,7 @@ import org.apache.spark.sql.types.{BooleanType, DataType}
  * chosen what to inline and has pruned unread columns. From then on a WITH may take its readers' filters, and
  * what is fenced may have been copied.
  */
-private object SettleMarks extends Rule[LogicalPlan] {
+private[spark] object SettleMarks extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp {
     case filter: Filter => filter.transformExpressions { case NondeterministicTrue() => Literal.TrueLiteral }
     // Spark would push a later filter into the definition as it first saw it, whose columns may since have changed.

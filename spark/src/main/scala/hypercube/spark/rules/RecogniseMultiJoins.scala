@@ -1,5 +1,6 @@
-package hypercube.spark
+package hypercube.spark.rules
 
+import hypercube.spark.HypercubeSettings
 import hypercube.spark.recognise.{
   CubeJoin,
   FallbackPolicy,
@@ -17,7 +18,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern
  * Replaces each block of inner joins by a [[CubeJoin]]. It runs after Spark has pushed filters and projections down,
  * and before it fixes the scans, so that the uses of one table can still be seen as such.
  */
-private object RecogniseBlocks extends Rule[LogicalPlan] {
+private[spark] object RecogniseMultiJoins extends Rule[LogicalPlan] {
   def appliesTo(plan: LogicalPlan): Boolean =
     HypercubeSettings.isEnabled(conf) && !plan.isStreaming && !plan.isInstanceOf[RowLevelWrite]
 
@@ -98,7 +99,7 @@ private object RecogniseBlocks extends Rule[LogicalPlan] {
  * such a subquery back their written form, so that they are recognised together with the joins around them.
  * A plan with nothing left to recognise stays as it is, since Spark requires these rules to be idempotent.
  */
-private object ReopenBlocks extends Rule[LogicalPlan] {
+private[spark] object ReopenSubqueryJoins extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (plan.exists(FlattenedJoins.blockAt(_).nonEmpty)) reopen(plan) else plan
 

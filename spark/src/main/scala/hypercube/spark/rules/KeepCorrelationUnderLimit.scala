@@ -1,4 +1,4 @@
-package hypercube.spark
+package hypercube.spark.rules
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -11,9 +11,9 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.OUTER_REFERENCE
  * Spark turns such a LIMIT into `row_number()` over a group for each outer row. It finds the order and the groups only
  * in the plainest of plans, and otherwise goes on without them. This rule gives it such a plan.
  */
-private object KeepCorrelationUnderLimit extends Rule[LogicalPlan] with PredicateHelper {
+private[spark] object KeepCorrelationUnderLimit extends Rule[LogicalPlan] with PredicateHelper {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    if (!RecogniseBlocks.appliesTo(plan) || !plan.containsPattern(OUTER_REFERENCE)) plan
+    if (!RecogniseMultiJoins.appliesTo(plan) || !plan.containsPattern(OUTER_REFERENCE)) plan
     else
       plan.transformUpWithSubqueries {
         case cut @ (_: GlobalLimit | _: Offset) => cutBeforeProjecting(cut.mapChildren(pinned))

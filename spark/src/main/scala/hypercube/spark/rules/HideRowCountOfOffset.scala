@@ -1,4 +1,4 @@
-package hypercube.spark
+package hypercube.spark.rules
 
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -11,9 +11,9 @@ import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
  * That is Spark's estimate wherever it cannot count the input. Until the stage has run, adaptive execution takes the
  * estimate for an upper bound, and removes any LIMIT, sort or DISTINCT above it as needless.
  */
-private object HideRowCountOfOffset extends Rule[LogicalPlan] {
+private[spark] object HideRowCountOfOffset extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    if (RecogniseBlocks.appliesTo(plan) && conf.adaptiveExecutionEnabled) hiddenBelow(plan) else plan
+    if (RecogniseMultiJoins.appliesTo(plan) && conf.adaptiveExecutionEnabled) hiddenBelow(plan) else plan
 
   private def hidden(plan: LogicalPlan): LogicalPlan =
     if (isOffset(plan)) UnknownRowCount(hiddenBelow(plan)) else hiddenBelow(plan)
@@ -37,7 +37,7 @@ private final case class UnknownRowCount(child: LogicalPlan) extends UnaryNode {
   override protected def withNewChildInternal(other: LogicalPlan): LogicalPlan = copy(child = other)
 }
 
-private object PlanUnknownRowCount extends SparkStrategy {
+private[spark] object PlanUnknownRowCount extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case UnknownRowCount(child) => Seq(planLater(child))
     case _ => Nil

@@ -1,5 +1,6 @@
-package hypercube.spark
+package hypercube.spark.rules
 
+import hypercube.spark.CubeJoinExec
 import org.apache.spark.sql.catalyst.expressions.{Literal, RowOrdering}
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning, SinglePartition}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -14,7 +15,7 @@ import org.apache.spark.sql.execution.joins.{BroadcastNestedLoopJoinExec, Cartes
  * The rule works on the physical plan, which alone shows how each operator reads. It shuffles only rows whose order
  * means nothing, or that lie in one partition and so keep their order.
  */
-private object ReadOutputOnce extends Rule[SparkPlan] {
+private[spark] object ShuffleBeforeRereadingJoin extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
     case ranged @ ShuffleExchangeExec(_: RangePartitioning, _, _, _) => ranged.mapChildren(shuffled)
     case loop @ (_: CartesianProductExec | _: BroadcastNestedLoopJoinExec) => loop.mapChildren(shuffled)
