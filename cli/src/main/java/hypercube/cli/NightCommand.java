@@ -59,13 +59,6 @@ final class NightCommand extends ClientCommand {
     Integer parallel;
 
     @Option(
-            names = "--gateways",
-            paramLabel = "N",
-            converter = PositiveNumberConverter.Count.class,
-            description = "Spread the queries over N gateways (default: by the cluster's machines).")
-    Integer gatewayCount;
-
-    @Option(
             names = "--patience",
             paramLabel = "SECONDS",
             converter = PositiveNumberConverter.Count.class,
@@ -92,7 +85,6 @@ final class NightCommand extends ClientCommand {
                 options.pairwise,
                 !noShare,
                 Optional.ofNullable(parallel),
-                Optional.ofNullable(gatewayCount),
                 Duration.ofSeconds(patienceSeconds));
         var night = new BatchRunner(
                 BatchQuery.allIn(batch), ResultDestination.of(out), terms, gateways, console.progress());

@@ -6,7 +6,6 @@ import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +33,7 @@ public final class FailoverSession {
     private final ProgressLine progress;
     private final List<Consumer<GatewaySession>> setUp = new CopyOnWriteArrayList<>();
     private final List<Consumer<GatewaySession>> hints = new CopyOnWriteArrayList<>();
-    private final List<FailoverSession> spread = new CopyOnWriteArrayList<>();
+    private final List<FailoverSession> trials = new CopyOnWriteArrayList<>();
     private CompletableFuture<GatewaySession> current;
     private boolean closed;
 
@@ -71,25 +70,6 @@ public final class FailoverSession {
 
     ProgressLine progress() {
         return progress;
-    }
-
-    /** Up to {@code count} sessions, each set up as this one and starting at a gateway of its own. */
-    public List<FailoverSession> spreadOver(int count) {
-        if (Math.min(count, urls.size()) <= 1) {
-            return List.of(this);
-        }
-        var sessions = new ArrayList<FailoverSession>();
-        for (int first = 0; first < Math.min(count, urls.size()); first++) {
-            var rotated = new ArrayList<>(urls);
-            Collections.rotate(rotated, -first);
-            var session = new FailoverSession(
-                    place, rotated, new GatewayFinder(rotated, GatewayFinder.Preference.FIRST_LISTED), progress);
-            session.setUp.addAll(setUp);
-            session.hints.addAll(hints);
-            sessions.add(session);
-        }
-        spread.addAll(sessions);
-        return sessions;
     }
 
     /** A gateway that is not known to be lost. Threads that ask at once share one search, and its failure. */
@@ -156,10 +136,10 @@ public final class FailoverSession {
         }
     }
 
-    /** Ends this session and those spread from it, with whatever they are running. */
+    /** Ends this session and those of its trials, with whatever they are running. */
     public synchronized CompletableFuture<Void> close() {
         closed = true;
-        var ends = new ArrayList<>(spread.stream().map(FailoverSession::close).toList());
+        var ends = new ArrayList<>(trials.stream().map(FailoverSession::close).toList());
         if (current != null) {
             ends.add(current.thenCompose(gateway -> gateway.giveUp("the client was stopped")));
         }
@@ -177,7 +157,7 @@ public final class FailoverSession {
             var session = new FailoverSession(
                     place, one, new GatewayFinder(one, GatewayFinder.Preference.FIRST_LISTED), progress);
             session.setUp.addAll(setUp);
-            spread.add(session);
+            trials.add(session);
             try {
                 return work.apply(session.current());
             } catch (RuntimeException failed) {
@@ -187,7 +167,7 @@ public final class FailoverSession {
                 }
             } finally {
                 session.close();
-                spread.remove(session);
+                trials.remove(session);
             }
         }
         throw refusal;

@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Which query starts next, and how much of the work is done.
@@ -21,10 +19,6 @@ import java.util.stream.Stream;
  *
  * <p>How long a query takes is learnt as the night goes, from others of its {@link QueryTemplate}. A shape that has never run
  * might be the longest of all, so it is tried at once.
- *
- * <p>Where queries of one shape share a round, the first runs it and the others would only wait. So every shape's
- * first goes before all else, and the rest of a shape last, until one of them is done. Only one gateway has that round, so
- * a shape stays in the session that began it.
  */
 final class Agenda {
     private enum Line {
@@ -32,13 +26,7 @@ final class Agenda {
         EXPRESS
     }
 
-    enum Rounds {
-        SHARED,
-        ONE_EACH
-    }
-
     private final int lanes;
-    private final Rounds rounds;
     private final InstantSource clock;
     private final List<Item> waiting = new ArrayList<>();
     private final Map<String, Item> running = new HashMap<>();
@@ -46,7 +34,6 @@ final class Agenda {
 
     private static final class Experience {
         Instant firstStart;
-        int session;
         int finished;
         double seconds;
 
@@ -76,9 +63,8 @@ final class Agenda {
         }
     }
 
-    Agenda(List<PendingQuery> tasks, int lanes, Rounds rounds, InstantSource clock) {
+    Agenda(List<PendingQuery> tasks, int lanes, InstantSource clock) {
         this.lanes = lanes;
-        this.rounds = rounds;
         this.clock = clock;
         var shapes = new HashMap<QueryTemplate, Experience>();
         var turns = new HashMap<String, Map<Line, Integer>>();
@@ -90,13 +76,12 @@ final class Agenda {
         }
     }
 
-    /** Empty if nothing is left for a lane of that session. */
-    synchronized Optional<PendingQuery> start(int session) {
+    /** Empty if no query is waiting. */
+    synchronized Optional<PendingQuery> start() {
         var now = clock.instant();
-        var ready = ready(session);
-        return quickest(ready)
-                .map(item -> begin(item, Line.EXPRESS, session, now))
-                .or(() -> longest(ready, now).map(item -> begin(item, Line.LONGEST_FIRST, session, now)));
+        return quickest()
+                .map(item -> begin(item, Line.EXPRESS, now))
+                .or(() -> longest(now).map(item -> begin(item, Line.LONGEST_FIRST, now)));
     }
 
     synchronized void finish(PendingQuery task) {
@@ -123,52 +108,37 @@ final class Agenda {
         return OptionalDouble.of(needed == 0 ? 1 : spent / (spent + needed));
     }
 
-    private List<Item> ready(int session) {
-        Stream<Predicate<Experience>> stages = rounds == Rounds.SHARED
-                ? Stream.of(
-                        shape -> shape.firstStart == null,
-                        shape -> shape.session == session && shape.finished > 0,
-                        shape -> shape.session == session)
-                : Stream.of(shape -> true);
-        return stages.map(stage ->
-                        waiting.stream().filter(item -> stage.test(item.shape)).toList())
-                .filter(items -> !items.isEmpty())
-                .findFirst()
-                .orElse(List.of());
-    }
-
     /** Empty if the express line is full, or no query is known to be quicker than most. */
-    private Optional<Item> quickest(List<Item> ready) {
+    private Optional<Item> quickest() {
         long express = running.values().stream()
                 .filter(item -> item.line == Line.EXPRESS)
                 .count();
         return express >= lanes / 3
                 ? Optional.empty()
-                : ready.stream()
+                : waiting.stream()
                         .filter(item -> item.shape.finished > 0 && item.shape.mean() < overall.mean())
                         .min(inTurn(Line.EXPRESS).thenComparingDouble(item -> item.shape.mean()));
     }
 
     /** A query that would outlast the others if it waited for its turn does not wait. */
-    private Optional<Item> longest(List<Item> ready, Instant now) {
+    private Optional<Item> longest(Instant now) {
         Comparator<Item> longestFirst = Comparator.comparingDouble(item -> -suspectedSeconds(item.shape, now));
-        return ready.stream()
+        return waiting.stream()
                 .filter(item -> item.shape.finished > 0)
                 .min(longestFirst)
                 .filter(item -> 2 * item.shape.mean() > waitingSeconds(now) / lanes)
-                .or(() -> ready.stream().min(inTurn(Line.LONGEST_FIRST).thenComparing(longestFirst)));
+                .or(() -> waiting.stream().min(inTurn(Line.LONGEST_FIRST).thenComparing(longestFirst)));
     }
 
     private static Comparator<Item> inTurn(Line line) {
         return Comparator.comparingInt(item -> item.turns.getOrDefault(line, 0));
     }
 
-    private PendingQuery begin(Item item, Line line, int session, Instant now) {
+    private PendingQuery begin(Item item, Line line, Instant now) {
         waiting.remove(item);
         running.put(item.task.name(), item);
         item.line = line;
         item.start = now;
-        item.shape.session = session;
         item.turns.merge(line, 1, Integer::sum);
         item.shape.firstStart = item.shape.firstStart == null ? now : item.shape.firstStart;
         return item.task;

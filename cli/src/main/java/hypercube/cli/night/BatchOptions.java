@@ -8,7 +8,6 @@ import java.util.Optional;
  * How a night is to be run. What is empty, the night chooses.
  *
  * @param inFlight how many queries run at once
- * @param gateways how many gateways they are spread over
  * @param patience how long the cluster may refuse everything before the night gives up
  */
 public record BatchOptions(
@@ -17,18 +16,12 @@ public record BatchOptions(
         boolean pairwise,
         boolean share,
         Optional<Integer> inFlight,
-        Optional<Integer> gateways,
         Duration patience) {
 
     public static final int PATIENCE_SECONDS = 120;
 
-    Agenda.Rounds rounds() {
-        return share && !pairwise ? Agenda.Rounds.SHARED : Agenda.Rounds.ONE_EACH;
-    }
-
     public static BatchOptions usualFor(long version) {
         var patience = Duration.ofSeconds(PATIENCE_SECONDS);
-        return new BatchOptions(
-                Optional.of(version), Optional.empty(), false, true, Optional.empty(), Optional.empty(), patience);
+        return new BatchOptions(Optional.of(version), Optional.empty(), false, true, Optional.empty(), patience);
     }
 }

@@ -29,19 +29,13 @@ import java.util.stream.IntStream;
 
 /** A batch of queries over one version: pin the version, check every query, then run them side by side. */
 public final class BatchRunner {
-    /** A gateway's driver launches a few thousand tasks a second, which keeps about this many machines busy. */
-    private static final int MACHINES_PER_GATEWAY = 128;
-
-    /** Gateways share neither executors nor rounds, so another is used only if it has at least this many to run. */
-    private static final int ROUNDS_PER_GATEWAY = 64;
-
     private static final int CHECKS_AT_ONCE = 8;
     private static final int FEWEST_IN_FLIGHT = 4;
 
     /** The engine orders the long rounds, so it should know of more than can run. */
     private static final int WAITING_FOR_A_ROUND = 16;
 
-    private static final int MOST_IN_FLIGHT_PER_GATEWAY = 32;
+    private static final int MOST_IN_FLIGHT = 32;
     private static final Duration TICK = Duration.ofMillis(250);
     private static final int TICKS_PER_SAVE = 4;
 
@@ -80,14 +74,12 @@ public final class BatchRunner {
             logbook.deadline()
                     .ifPresent(deadline -> gateways.set(SessionSettingsGuard.DEADLINE, deadline.toEpochMilli()));
             var runner = new RetryingQueryRunner(out, logbook, terms, progress);
-            if (terms.rounds() == Agenda.Rounds.SHARED) {
-                BackgroundThreads.run(this::warmUp);
-            }
             var tasks = check(runner);
-            var lanes = lanes(tasks, logbook);
+            expectAfterFailover(tasks, logbook);
+            int lanes = terms.inFlight().orElseGet(this::usualLanes);
             progress.note("Version %d: %,d of %,d queries to run, %d at once."
-                    .formatted(version, tasks.size(), batch.size(), lanes.size()));
-            var agenda = new Agenda(tasks, lanes.size(), terms.rounds(), InstantSource.system());
+                    .formatted(version, tasks.size(), batch.size(), lanes));
+            var agenda = new Agenda(tasks, lanes, InstantSource.system());
             follow(BackgroundThreads.run(() -> work(agenda, runner, lanes)), agenda, logbook, folder);
 
             var summary = logbook.atTheEnd(runner.halt());
@@ -101,11 +93,6 @@ public final class BatchRunner {
                             "Ended at " + new FinishTimeForecast(Instant.now(), Optional.of(deadline)).text() + "."));
             return summary;
         }
-    }
-
-    /** Has the executors start and decode a query's tables while the gateway checks the rest. Nothing depends on it. */
-    private void warmUp() {
-        gateways.current().call("explain", Map.of("sql", batch.get(0).read().sql()));
     }
 
     private long pin(Optional<BatchSummary> earlier) {
@@ -153,30 +140,20 @@ public final class BatchRunner {
         }
     }
 
-    /** One for each query in flight, with the session that it uses. */
-    private List<FailoverSession> lanes(List<PendingQuery> tasks, BatchLog logbook) {
+    /** Has a gateway that takes over learn of the queries that are still to come, as the first did by checking them. */
+    private void expectAfterFailover(List<PendingQuery> tasks, BatchLog logbook) {
         gateways.rememberHint(gateway -> BackgroundThreads.forEach(tasks, CHECKS_AT_ONCE, task -> {
             if (!logbook.hasEnded(task.name())) {
                 RetryingQueryRunner.expectAgain(task, gateway);
             }
         }));
-        GatewaySession.ClusterSize cluster = gateways.withFailover(GatewaySession::capacity);
-        long rounds = terms.rounds() == Agenda.Rounds.SHARED
-                ? tasks.stream()
-                        .map(task -> QueryTemplate.of(task.sql()))
-                        .distinct()
-                        .count()
-                : tasks.size();
-        long useful = Math.min(1 + (cluster.machines() - 1) / MACHINES_PER_GATEWAY, 1 + rounds / ROUNDS_PER_GATEWAY);
-        var sessions = gateways.spreadOver(terms.gateways().orElse((int) useful));
-        // They share the executors out while they are set up. Once one has queries, it can let none go.
-        BackgroundThreads.forEach(sessions, sessions.size(), session -> session.withFailover(GatewaySession::capacity));
-        int wanted = Math.max(cluster.cores(), FEWEST_IN_FLIGHT)
-                + (terms.rounds() == Agenda.Rounds.SHARED ? WAITING_FOR_A_ROUND : 0);
-        int inFlight = terms.inFlight().orElse(Math.min(wanted, MOST_IN_FLIGHT_PER_GATEWAY * sessions.size()));
-        return IntStream.range(0, inFlight)
-                .mapToObj(lane -> sessions.get(lane % sessions.size()))
-                .toList();
+    }
+
+    /** A lane runs one query at a time. */
+    private int usualLanes() {
+        int cores = gateways.withFailover(GatewaySession::capacity).cores();
+        int waiting = terms.share() && !terms.pairwise() ? WAITING_FOR_A_ROUND : 0;
+        return Math.min(Math.max(cores, FEWEST_IN_FLIGHT) + waiting, MOST_IN_FLIGHT);
     }
 
     private List<PendingQuery> check(RetryingQueryRunner runner) {
@@ -203,11 +180,10 @@ public final class BatchRunner {
         return tasks.stream().sorted(Comparator.comparing(PendingQuery::name)).toList();
     }
 
-    private static void work(Agenda agenda, RetryingQueryRunner runner, List<FailoverSession> lanes) {
-        BackgroundThreads.forEach(lanes, lanes.size(), session -> {
-            int number = lanes.indexOf(session);
-            for (Optional<PendingQuery> next; runner.halt().isEmpty() && (next = agenda.start(number)).isPresent(); ) {
-                runner.run(next.get(), session);
+    private void work(Agenda agenda, RetryingQueryRunner runner, int lanes) {
+        BackgroundThreads.forEach(IntStream.range(0, lanes).boxed().toList(), lanes, lane -> {
+            for (Optional<PendingQuery> next; runner.halt().isEmpty() && (next = agenda.start()).isPresent(); ) {
+                runner.run(next.get(), gateways);
                 agenda.finish(next.get());
             }
         });

@@ -52,7 +52,7 @@ final class RetryingQueryRunner {
         });
     }
 
-    /** A gateway that knows what is coming lets queries that are alike share a round. */
+    /** Checks the query, and tells the engine of it, so that the engine knows what the batch joins on. */
     static void expect(PendingQuery task, GatewaySession gateway) {
         gateway.call("check", Map.of("sql", task.sql(), "expect", true));
     }

@@ -11,15 +11,14 @@ import org.junit.jupiter.api.Test;
 
 class AgendaTest {
     private Instant now = Instant.EPOCH;
-    private Agenda.Rounds rounds = Agenda.Rounds.ONE_EACH;
 
     @Test
     void anAnalystWithManyQueriesWaitsForTheOthersTurns() {
         var agenda = agendaOf(1, "greedy/a 1", "greedy/a 2", "greedy/a 3", "modest/a 4", "shy/a 5");
         var analysts =
-                Stream.generate(() -> agenda.start(0).orElseThrow().analyst()).limit(5);
+                Stream.generate(() -> agenda.start().orElseThrow().analyst()).limit(5);
         assertEquals(List.of("greedy", "modest", "shy", "greedy", "greedy"), analysts.toList());
-        assertTrue(agenda.start(0).isEmpty());
+        assertTrue(agenda.start().isEmpty());
     }
 
     @Test
@@ -34,7 +33,7 @@ class AgendaTest {
     @Test
     void aShapeThatIsStillRunningCountsAsAtLeastThatLong() {
         var agenda = agendaOf(1, "x/slow 1", "x/quick 1", "x/quick 2", "x/slow 2");
-        agenda.start(0);
+        agenda.start();
         runFor(1, agenda);
         now = now.plusSeconds(10);
         assertEquals("slow 2", runFor(1, agenda));
@@ -45,7 +44,7 @@ class AgendaTest {
         var agenda = agendaOf(3, "x/slow 1", "x/quick 1", "x/slow 2", "x/slow 3", "x/slow 4", "x/quick 2", "x/quick 3");
         runFor(50, agenda);
         runFor(1, agenda);
-        var next = Stream.generate(() -> agenda.start(0).orElseThrow().sql()).limit(3);
+        var next = Stream.generate(() -> agenda.start().orElseThrow().sql()).limit(3);
         assertEquals(List.of("quick 2", "slow 2", "slow 3"), next.toList());
     }
 
@@ -54,27 +53,6 @@ class AgendaTest {
         var agenda = agendaOf(2, "x/slow 1", "x/slow 2", "y/quick 1", "z/quick 2");
         assertEquals("slow 1", runFor(50, agenda));
         assertEquals("slow 2", runFor(50, agenda));
-    }
-
-    @Test
-    void whereRoundsAreSharedNoLaneWaitsForOneWhileThereIsOtherWork() {
-        rounds = Agenda.Rounds.SHARED;
-        var agenda = agendaOf(2, "x/slow 1", "x/slow 2", "x/quick 1", "x/quick 2");
-        assertEquals("slow 1", agenda.start(0).orElseThrow().sql());
-        assertEquals("quick 1", runFor(1, agenda));
-        assertEquals("quick 2", runFor(1, agenda));
-        assertEquals("slow 2", runFor(1, agenda));
-    }
-
-    @Test
-    void aSharedRoundsQueriesStayInTheSessionThatBeganIt() {
-        rounds = Agenda.Rounds.SHARED;
-        var agenda = agendaOf(2, "x/slow 1", "x/slow 2", "x/quick 1", "x/quick 2");
-        assertEquals("slow 1", runFor(50, agenda));
-        assertEquals("quick 1", agenda.start(1).orElseThrow().sql());
-        assertEquals("quick 2", agenda.start(1).orElseThrow().sql());
-        assertTrue(agenda.start(1).isEmpty());
-        assertEquals("slow 2", runFor(1, agenda));
     }
 
     @Test
@@ -99,11 +77,11 @@ class AgendaTest {
     /** Each is "analyst/text". */
     private Agenda agendaOf(int lanes, String... queries) {
         var tasks = Arrays.stream(queries).map(name -> new PendingQuery(name, name.split("/")[0], name.split("/")[1]));
-        return new Agenda(tasks.toList(), lanes, rounds, () -> now);
+        return new Agenda(tasks.toList(), lanes, () -> now);
     }
 
     private String runFor(int seconds, Agenda agenda) {
-        var task = agenda.start(0).orElseThrow();
+        var task = agenda.start().orElseThrow();
         now = now.plusSeconds(seconds);
         agenda.finish(task);
         return task.sql();
