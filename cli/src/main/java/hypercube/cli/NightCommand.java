@@ -83,6 +83,7 @@ final class NightCommand extends ClientCommand {
                 Optional.ofNullable(options.version),
                 Optional.ofNullable(deadline),
                 options.pairwise,
+                options.reduces(),
                 !noShare,
                 Optional.ofNullable(parallel),
                 Duration.ofSeconds(patienceSeconds));

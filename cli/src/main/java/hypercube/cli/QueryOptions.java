@@ -9,6 +9,8 @@ import picocli.CommandLine.Option;
 
 /** The options that say how queries are run. Each becomes a setting of the session. */
 final class QueryOptions {
+    private static final String REDUCE = "spark.hypercube.reduce";
+
     @Option(names = "--version", paramLabel = "V", description = "The load version to read (default: the latest).")
     Long version;
 
@@ -22,8 +24,17 @@ final class QueryOptions {
     @Option(names = "--pairwise", description = "Run Spark's own joins instead, for comparison.")
     boolean pairwise;
 
+    @Option(
+            names = "--no-reduce",
+            description = "Run the pure one-round cube, with no layout and no semi-join passes before it.")
+    boolean noReduce;
+
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A session setting; see docs/settings.md.")
     Map<String, String> settings = new LinkedHashMap<>();
+
+    boolean reduces() {
+        return !noReduce && !"false".equalsIgnoreCase(settings.get(REDUCE));
+    }
 
     void applyTo(FailoverSession gateways) {
         settings.forEach((key, value) -> {
@@ -37,6 +48,9 @@ final class QueryOptions {
         }
         if (pairwise) {
             gateways.set("spark.hypercube.enabled", false);
+        }
+        if (noReduce) {
+            gateways.set(REDUCE, false);
         }
         if (version != null) {
             gateways.readVersion(version);

@@ -72,6 +72,20 @@ class NightTest {
     }
 
     @Test
+    void aNightWithoutReductionSetsThatForItsSessionAndRecordsIt() throws Exception {
+        terminal.json("load", "edges=edges");
+        terminal.write("asking/setting.sql", "SELECT 1 WHERE '${spark.hypercube.reduce}' = 'false'");
+
+        var pure = terminal.json("night", "asking", "--out", "pure", "--no-reduce");
+        assertFalse(pure.get("reduce").asBoolean());
+        assertEquals(1, pure.at("/queries/0/result_rows").asLong());
+
+        var usual = terminal.json("night", "asking", "--out", "usual");
+        assertTrue(usual.get("reduce").asBoolean());
+        assertEquals(0, usual.at("/queries/0/result_rows").asLong());
+    }
+
+    @Test
     void aNightOutlivesAFrozenGateway() throws Exception {
         try {
             var cluster = terminal.json("cluster", "up", "--machines", "3", "--cores", "4", "--memory", "1g");

@@ -111,6 +111,7 @@ final class BatchLog {
                 error,
                 version,
                 terms.pairwise(),
+                terms.reduce(),
                 terms.share(),
                 start.toEpochMilli(),
                 deadline().map(Instant::toEpochMilli).orElse(null),

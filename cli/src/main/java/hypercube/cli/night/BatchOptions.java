@@ -14,6 +14,7 @@ public record BatchOptions(
         Optional<Long> version,
         Optional<LocalTime> deadline,
         boolean pairwise,
+        boolean reduce,
         boolean share,
         Optional<Integer> inFlight,
         Duration patience) {
@@ -22,6 +23,6 @@ public record BatchOptions(
 
     public static BatchOptions usualFor(long version) {
         var patience = Duration.ofSeconds(PATIENCE_SECONDS);
-        return new BatchOptions(Optional.of(version), Optional.empty(), false, true, Optional.empty(), patience);
+        return new BatchOptions(Optional.of(version), Optional.empty(), false, true, true, Optional.empty(), patience);
     }
 }

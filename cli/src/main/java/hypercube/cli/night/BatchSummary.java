@@ -21,6 +21,7 @@ public record BatchSummary(
         @JsonInclude(JsonInclude.Include.NON_NULL) CodedFailure error,
         long version,
         boolean pairwise,
+        boolean reduce,
         boolean share,
         long startedEpochMillis,
         Long deadlineEpochMillis,

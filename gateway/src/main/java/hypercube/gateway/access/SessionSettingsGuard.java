@@ -16,6 +16,7 @@ public final class SessionSettingsGuard {
             "spark.hypercube.prune",
             "spark.hypercube.fold",
             "spark.hypercube.bands",
+            "spark.hypercube.reduce",
             "spark.hypercube.share",
             "spark.sql.ansi.enabled",
             "spark.sql.caseSensitive",
