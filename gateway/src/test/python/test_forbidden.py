@@ -33,6 +33,8 @@ STATEMENTS = {
     "publish among another's results": "CALL run('SELECT 1', '{store}/results/bob/x')",
     "publish under a longer name": "CALL run('SELECT 1', '{home}e/x')",
     "publish upwards": "CALL run('SELECT 1', '../bob/x')",
+    "copy another's result": "CALL copy_result('{store}/results/bob/x', 0, 'mine', '{{}}')",
+    "copy among another's results": "CALL copy_result('mine', 0, '{store}/results/bob/x', '{{}}')",
     "overwrite a user": "CALL save('{store}/users/ann', '{{}}')",
     "recall a token's hash": "CALL recall('{home}/../../users/ann')",
     "add a user": "CALL add_user('mallory', 'operator')",

@@ -48,7 +48,9 @@ final class NightCommand extends ClientCommand {
     @Mixin
     QueryOptions options;
 
-    @Option(names = "--no-share", description = "Let each query scan for itself, rather than share decoded tables.")
+    @Option(
+            names = "--no-share",
+            description = "Let each query do all of its own work, even if another is equal or similar.")
     boolean noShare;
 
     @Option(

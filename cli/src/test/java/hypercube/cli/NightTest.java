@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -108,8 +109,12 @@ class NightTest {
                     1, summary.findValuesAsText("gateway").stream().distinct().count());
             assertExact(before);
 
+            terminal.write(
+                    "batch/analyst-1/again.sql",
+                    Files.readString(terminal.folder().resolve("batch/analyst-1/7.sql")));
             var onCluster = new String[] {"night", "batch/analyst-1", "--out", "hdfs://hypercube/nights/1"};
             var written = terminal.json(onCluster);
+            assertEquals(List.of("7"), written.findValuesAsText("copied_from"));
             assertEquals(written.get("queries"), terminal.json(onCluster).get("queries"));
         } finally {
             terminal.json("cluster", "down");

@@ -60,6 +60,14 @@ public final class GatewayFiles {
         }
     }
 
+    public static void copy(Path source, Path target) throws IOException {
+        try (var in = of(source).open(source);
+                var out = create(target)) {
+            in.transferTo(out);
+            out.hsync();
+        }
+    }
+
     /** Readers see the old text or the new one, whole. */
     public static void replace(Path file, String text) throws IOException {
         var draft = new Path(file.getParent(), "." + UUID.randomUUID());

@@ -43,6 +43,18 @@ public record LocalResultFolder(Path path) implements ResultDestination {
     }
 
     @Override
+    public ObjectNode publishCopy(GatewaySession gateway, String original, String copy, ObjectNode report) {
+        try (var draft = StagingFolder.of(path.resolve(copy))) {
+            for (int part = 0; part <= report.path("parts").asInt(); part++) {
+                draft.copyIn(path.resolve(original).resolve(partName(part)));
+            }
+            draft.append(REPORT, Json.write(report).getBytes(UTF_8));
+            draft.publish();
+            return report;
+        }
+    }
+
+    @Override
     public Optional<String> read(FailoverSession gateways, String file) {
         try {
             return Files.isRegularFile(path.resolve(file))

@@ -30,6 +30,14 @@ public sealed interface ResultDestination permits LocalResultFolder, ClusterResu
      */
     ObjectNode publish(GatewaySession gateway, QueryRequest query, Consumer<ObjectNode> review);
 
+    /**
+     * Publishes the rows of one result below this folder again under another name, whole or not at all.
+     *
+     * @param report the copy's, which is returned as it was published
+     * @throws hypercube.store.error.CodedException OUTPUT_EXISTS if the copy's folder is there already
+     */
+    ObjectNode publishCopy(GatewaySession gateway, String original, String copy, ObjectNode report);
+
     /** The report of the result that has been published here, if one has. */
     default Optional<ObjectNode> report(FailoverSession gateways) {
         return read(gateways, REPORT).map(text -> Json.read(text, ObjectNode.class));

@@ -96,6 +96,14 @@ public final class StagingFolder implements AutoCloseable {
         }
     }
 
+    void copyIn(Path file) {
+        try {
+            Files.copy(file, folder.resolve(file.getFileName()));
+        } catch (IOException failed) {
+            throw new UncheckedIOException(failed);
+        }
+    }
+
     static void sync(Path path) throws IOException {
         try (var channel = FileChannel.open(path)) {
             channel.force(true);

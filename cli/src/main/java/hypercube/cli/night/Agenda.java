@@ -30,6 +30,8 @@ final class Agenda {
     private final InstantSource clock;
     private final List<Item> waiting = new ArrayList<>();
     private final Map<String, Item> running = new HashMap<>();
+    private final Map<QueryTemplate, Experience> shapes = new HashMap<>();
+    private final Map<String, Map<Line, Integer>> turns = new HashMap<>();
     private final Experience overall = new Experience();
 
     private static final class Experience {
@@ -66,14 +68,14 @@ final class Agenda {
     Agenda(List<PendingQuery> tasks, int lanes, InstantSource clock) {
         this.lanes = lanes;
         this.clock = clock;
-        var shapes = new HashMap<QueryTemplate, Experience>();
-        var turns = new HashMap<String, Map<Line, Integer>>();
-        for (PendingQuery task : tasks) {
-            waiting.add(new Item(
-                    task,
-                    shapes.computeIfAbsent(QueryTemplate.of(task.sql()), shape -> new Experience()),
-                    turns.computeIfAbsent(task.analyst(), analyst -> new HashMap<>())));
-        }
+        tasks.forEach(this::add);
+    }
+
+    synchronized void add(PendingQuery task) {
+        waiting.add(new Item(
+                task,
+                shapes.computeIfAbsent(QueryTemplate.of(task.sql()), shape -> new Experience()),
+                turns.computeIfAbsent(task.analyst(), analyst -> new HashMap<>())));
     }
 
     /** Empty if no query is waiting. */

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 /** A batch of queries over one version: pin the version, check every query, then run them side by side. */
 public final class BatchRunner {
     private static final int CHECKS_AT_ONCE = 8;
+    private static final int COPIES_AT_ONCE = 4;
     private static final int FEWEST_IN_FLIGHT = 4;
 
     /** The engine orders the long rounds, so it should know of more than can run. */
@@ -77,10 +78,12 @@ public final class BatchRunner {
             var tasks = check(runner);
             expectAfterFailover(tasks, logbook);
             int lanes = terms.inFlight().orElseGet(this::usualLanes);
-            progress.note("Version %d: %,d of %,d queries to run, %d at once."
-                    .formatted(version, tasks.size(), batch.size(), lanes));
-            var agenda = new Agenda(tasks, lanes, InstantSource.system());
-            follow(BackgroundThreads.run(() -> work(agenda, runner, lanes)), agenda, logbook, folder);
+            var equal = new EqualQueries(tasks);
+            progress.note("Version %d: %,d of %,d queries to run, %,d of them distinct, %d at once."
+                    .formatted(
+                            version, tasks.size(), batch.size(), equal.firsts().size(), lanes));
+            var agenda = new Agenda(equal.firsts(), lanes, InstantSource.system());
+            follow(BackgroundThreads.run(() -> work(agenda, equal, runner, lanes)), agenda, logbook, folder);
 
             var summary = logbook.atTheEnd(runner.halt());
             folder.save(summary);
@@ -180,11 +183,18 @@ public final class BatchRunner {
         return tasks.stream().sorted(Comparator.comparing(PendingQuery::name)).toList();
     }
 
-    private void work(Agenda agenda, RetryingQueryRunner runner, int lanes) {
+    /** Equal queries wait for the first of them, and get copies of its result. If it fails, they take their own turns. */
+    private void work(Agenda agenda, EqualQueries equal, RetryingQueryRunner runner, int lanes) {
         BackgroundThreads.forEach(IntStream.range(0, lanes).boxed().toList(), lanes, lane -> {
             for (Optional<PendingQuery> next; runner.halt().isEmpty() && (next = agenda.start()).isPresent(); ) {
                 runner.run(next.get(), gateways);
                 agenda.finish(next.get());
+                var repeats = equal.repeatsOf(next.get());
+                if (runner.canCopy(next.get())) {
+                    BackgroundThreads.forEach(repeats, COPIES_AT_ONCE, repeat -> runner.run(repeat, gateways));
+                } else {
+                    repeats.forEach(agenda::add);
+                }
             }
         });
     }

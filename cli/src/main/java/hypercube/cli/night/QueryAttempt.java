@@ -10,6 +10,7 @@ import hypercube.gateway.CodedFailure;
  * One attempt at a query. A run that died with its gateway or with the client took its ledger along, and counts no rows.
  *
  * @param engineSeconds the gateway's part of {@code seconds}; the rest went on the network and on publishing
+ * @param copiedFrom the equal query whose result was copied; null if the query itself ran
  */
 @JsonNaming(SnakeCaseStrategy.class)
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -23,24 +24,26 @@ record QueryAttempt(
         long shuffledRows,
         long physicalRows,
         long otherRows,
+        String copiedFrom,
         CodedFailure error) {
 
     static QueryAttempt begun(String id, String gateway) {
-        return new QueryAttempt(id, gateway, System.currentTimeMillis(), 0, 0, 0, 0, 0, 0, null);
+        return new QueryAttempt(id, gateway, System.currentTimeMillis(), 0, 0, 0, 0, 0, 0, null, null);
     }
 
-    /** @param error null if the run succeeded */
+    /** @param error null if the run succeeded; it then took a millisecond at least, since no time at all means no end */
     QueryAttempt ended(JsonNode report, long epochMillis, CodedFailure error) {
         return new QueryAttempt(
                 id,
                 gateway,
                 startedEpochMillis,
-                (epochMillis - startedEpochMillis) / 1e3,
+                Math.max(epochMillis - startedEpochMillis, error == null ? 1 : 0) / 1e3,
                 report.path("seconds").path(0).asDouble(),
                 report.path("estimated_rows").asLong(),
                 report.path("shuffled_rows").asLong(),
                 report.path("physical_rows").asLong(),
                 report.path("other_rows").asLong(),
+                report.path(ResultCopier.COPIED_FROM).textValue(),
                 error);
     }
 

@@ -26,12 +26,16 @@ final class RetryingQueryRunner {
     private final BatchLog logbook;
     private final RetryPolicy patience;
     private final ProgressLine progress;
+    private final ResultCopier copier;
+    private final boolean share;
 
     RetryingQueryRunner(ResultDestination out, BatchLog logbook, BatchOptions terms, ProgressLine progress) {
         this.out = out;
         this.logbook = logbook;
         this.patience = new RetryPolicy(terms.patience(), InstantSource.system());
         this.progress = progress;
+        this.copier = new ResultCopier(out);
+        this.share = terms.share();
     }
 
     Optional<CodedFailure> halt() {
@@ -46,15 +50,16 @@ final class RetryingQueryRunner {
                 return null;
             }
             return gateways.whereAllowed(gateways.current(), gateway -> {
-                expect(task, gateway);
-                return task;
+                return task.withDigest(expect(task, gateway).filter(digest -> share));
             });
         });
     }
 
-    /** Checks the query, and tells the engine of it, so that the engine knows what the batch joins on. */
-    static void expect(PendingQuery task, GatewaySession gateway) {
-        gateway.call("check", Map.of("sql", task.sql(), "expect", true));
+    /** Checks the query, and tells the engine of it, so that it knows what the batch joins on. Returns the query's digest. */
+    private static Optional<String> expect(PendingQuery task, GatewaySession gateway) {
+        var answer =
+                gateway.call("check", Map.of("sql", task.sql(), "expect", true)).get(0);
+        return Optional.ofNullable(answer.getAs(ResultCopier.DIGEST));
     }
 
     /** A query that is quarantined is left out. It meets the same refusal when its turn comes. */
@@ -66,6 +71,11 @@ final class RetryingQueryRunner {
                 throw refusal;
             }
         }
+    }
+
+    /** Whether an equal query's result has been published, so that {@link #run} would only copy it. */
+    boolean canCopy(PendingQuery task) {
+        return copier.hasResultFor(task);
     }
 
     void run(PendingQuery task, FailoverSession gateways) {
@@ -119,7 +129,9 @@ final class RetryingQueryRunner {
         var run = QueryAttempt.begun(query.id(), gateway.name());
         logbook.record(task.name(), run);
         try {
-            var report = out.resolve(task.name()).publish(gateway, query, this::requireVersion);
+            var report = copier.copy(task, query.id(), gateway, gateways)
+                    .orElseGet(() -> out.resolve(task.name()).publish(gateway, query, this::requireVersion));
+            copier.add(task.name(), report);
             logbook.complete(task.name(), run.ended(report, System.currentTimeMillis(), null), report);
             return task;
         } catch (RuntimeException thrown) {
@@ -149,6 +161,7 @@ final class RetryingQueryRunner {
                         "%s holds the result of another text or version of the query. Remove it, and run the night again."
                                 .formatted(out.resolve(task.name())));
             }
+            copier.add(task.name(), report);
             logbook.adopt(task.name(), report);
         });
         return published.isPresent();

@@ -51,7 +51,7 @@ class BatchLogTest {
     }
 
     private QueryAttempt run(String id) {
-        return new QueryAttempt(id, "gateway", start.toEpochMilli(), 0, 0, 0, 0, 0, 0, null);
+        return new QueryAttempt(id, "gateway", start.toEpochMilli(), 0, 0, 0, 0, 0, 0, null, null);
     }
 
     private long after(int seconds) {

@@ -19,6 +19,7 @@ public final class ResultPublisher implements AutoCloseable {
     private final Path target;
     private final Path drafts;
     private final Path mine;
+    private final Path draft;
     private boolean published;
 
     public ResultPublisher(Path target) throws IOException {
@@ -28,6 +29,7 @@ public final class ResultPublisher implements AutoCloseable {
         this.target = target;
         this.drafts = new Path(target.getParent(), "." + target.getName() + ".drafts");
         this.mine = new Path(drafts, UUID.randomUUID().toString());
+        this.draft = new Path(mine, "result");
     }
 
     public Path scratch() {
@@ -35,18 +37,19 @@ public final class ResultPublisher implements AutoCloseable {
     }
 
     public void publish(ParquetResult result, String report) throws IOException {
-        var draft = new Path(mine, "result");
         GatewayFiles.write(part(draft, 0), result.head());
         for (int i = 0; i < result.parts().size(); i++) {
             GatewayFiles.rename(result.parts().get(i), part(draft, i + 1));
         }
-        GatewayFiles.write(new Path(draft, "_report.json"), report.getBytes(StandardCharsets.UTF_8));
-        try {
-            GatewayFiles.rename(draft, target);
-        } catch (FileAlreadyExistsException e) {
-            throw taken(target);
+        publishDraft(report);
+    }
+
+    /** Publishes the rows of a published result again. It fails unless that has its first file and {@code parts} more. */
+    public void publishCopy(Path original, int parts, String report) throws IOException {
+        for (int i = 0; i <= parts; i++) {
+            GatewayFiles.copy(part(original, i), part(draft, i));
         }
-        published = true;
+        publishDraft(report);
     }
 
     /** Once the target exists no other staging folder can win, so those that crashed gateways left behind go too. */
@@ -58,6 +61,16 @@ public final class ResultPublisher implements AutoCloseable {
         } catch (IOException anotherDraftIsThere) {
             // Whoever publishes the target removes what is left.
         }
+    }
+
+    private void publishDraft(String report) throws IOException {
+        GatewayFiles.write(new Path(draft, "_report.json"), report.getBytes(StandardCharsets.UTF_8));
+        try {
+            GatewayFiles.rename(draft, target);
+        } catch (FileAlreadyExistsException e) {
+            throw taken(target);
+        }
+        published = true;
     }
 
     private static Path part(Path folder, int index) {

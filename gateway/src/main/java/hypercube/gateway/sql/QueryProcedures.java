@@ -89,7 +89,10 @@ final class QueryProcedures {
             call.serverContext().workers().expect();
             QueryLifecycle.onlyPlanning(call.session().sparkContext(), () -> Hypercube.expect(query));
         }
-        return ProcedureResult.row("columns STRING", query.schema().toDDL());
+        return ProcedureResult.row(
+                "columns STRING, plan_digest STRING",
+                query.schema().toDDL(),
+                PlanDigest.of(query).orElse(null));
     }
 
     private static ProcedureResult explain(ProcedureCall call, QueryLifecycle run, Dataset<Row> query)
@@ -148,6 +151,7 @@ final class QueryProcedures {
     }
 
     private static ParquetResult result(QueryLifecycle run, Dataset<Row> query, Path scratch) throws Exception {
+        PlanDigest.of(query).ifPresent(digest -> run.query().note("plan_digest", digest));
         run.admit();
         ParquetResult result = ParquetResult.of(query, scratch);
         run.query().failIfStopped();

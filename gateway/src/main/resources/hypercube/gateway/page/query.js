@@ -12,6 +12,7 @@ function queryCard(query) {
       query.result_rows >= 0 && `with ${exact(query.result_rows)} rows`,
     ].filter(Boolean).join(", ")),
     query.error && html("p", { class: "failed" }, `${query.error.code}: ${query.error.message}`),
+    report.copied_from && aside(`Its result is a copy of that of ${report.copied_from}, an equal query, whose figures follow.`),
     blocks.length && html("p", {},
       `Shuffled ${exact(report.shuffled_rows)} rows, ${times(report.shuffled_rows, report.estimated_rows)} the estimate `
       + `of ${exact(report.estimated_rows)}. The textbook cube would ship ${exact(report.textbook_rows)}.`),
