@@ -10,6 +10,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.SparkSessionExtensions;
+import scala.Option;
+import scala.collection.immutable.Map$;
 
 /** The Spark that the tests of a JVM share, with the extension installed. */
 public final class LocalSpark {
@@ -30,6 +33,17 @@ public final class LocalSpark {
         var session = session();
         settings.forEach((name, value) -> session.conf().set(name, value.toString()));
         return session;
+    }
+
+    /** A session of the same Spark that has no extension at all, and so none of our rules. */
+    public static SparkSession stockSession(SparkSession beside) {
+        return new org.apache.spark.sql.classic.SparkSession(
+                beside.sparkContext(),
+                Option.apply(beside.sharedState()),
+                Option.empty(),
+                new SparkSessionExtensions(),
+                Map$.MODULE$.empty(),
+                Map$.MODULE$.empty());
     }
 
     /** A Spark of the caller's own whose executors are processes. SPARK_HOME must name a folder that it may write to. */

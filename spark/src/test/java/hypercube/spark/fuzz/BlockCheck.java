@@ -7,10 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.spark.sql.SparkSession;
 
 /**
- * Checks one block's answer, rounds and estimate. DuckDB is asked first because it is cheap. Where it differs, or cannot
- * say, Spark's own joins decide, since the two disagree about the awkward types and it is Spark's meaning that the
+ * Checks one block's answer and rounds. DuckDB is asked first because it is cheap. Where it differs, or cannot
+ * say, stock Spark decides, since the two disagree about the awkward types and it is Spark's meaning that the
  * engine must keep. Neither is asked for the query's LIMIT, which is applied here.
  */
 record BlockCheck(Engines engines, Query query) implements Check {
@@ -39,8 +40,14 @@ record BlockCheck(Engines engines, Query query) implements Check {
     }
 
     @Override
-    public Outcome run() {
-        return Outcome.of(engines.spark, query.sql());
+    public Outcome run(SparkSession session) {
+        return Outcome.of(session, query.sql());
+    }
+
+    /** DuckDB means something else by the awkward types. */
+    @Override
+    public boolean refutes(Answer sparks) {
+        return false;
     }
 
     @Override
@@ -53,7 +60,7 @@ record BlockCheck(Engines engines, Query query) implements Check {
                         .filter(expected -> agree(answer, expected))
                         .isEmpty()) {
             traits.add(DECIDED_BY_SPARK);
-            var expected = Outcome.pairwise(engines.spark, query.unlimitedSql());
+            var expected = engines.askStockSpark(query.unlimitedSql());
             if (!agree(answer, expected)) return new Failed("wrong answer", answer.against(expected));
         }
         if (!outcome.fallbacks().stream().allMatch(query::mayLeaveToSpark)) {
@@ -67,13 +74,9 @@ record BlockCheck(Engines engines, Query query) implements Check {
                 && !answer.rows().isEmpty();
         boolean mustRun = joined && query.around().equals(Query.ALONE) && !traits.contains(DECIDED_BY_SPARK);
         int rounds = query.join().rounds();
-        if (outcome.rounds() > rounds && SparksPlan.of(engines.spark, query).cutsABlock()) rounds = query.mostRounds();
+        if (outcome.rounds() > rounds && SparksPlan.of(engines, query).cutsABlock()) rounds = query.mostRounds();
         if (outcome.rounds() > rounds || mustRun && outcome.rounds() == 0) {
             return new Failed("wrong rounds", outcome.rounds() + " rounds where " + rounds + " were expected");
-        }
-        // On a cluster the estimate may hold a reserve for the loss of an executor.
-        if (!outcome.keptEstimate() && !(outcome.accuracy() < 1 && (engines.isCluster() || mayStopEarly()))) {
-            return Failed.missedEstimate(outcome);
         }
         var plan = outcome.report().estimate().text().toLowerCase();
         traits.add("means " + MEANS.stream().filter(plan::contains).toList());
@@ -81,10 +84,11 @@ record BlockCheck(Engines engines, Query query) implements Check {
     }
 
     /** Spark drops an ORDER BY of constants, and then any rows will do. */
-    private boolean mayStopEarly() {
+    @Override
+    public boolean mayStopEarly(Outcome outcome) {
         return query.form() == Query.Form.SOME
                 || query.form() == Query.Form.TOP
-                        && !SparksPlan.of(engines.spark, query).sortsAJoin();
+                        && !SparksPlan.of(engines, query).sortsAJoin();
     }
 
     private boolean agree(Answer answer, Answer unlimited) {
@@ -101,7 +105,7 @@ record BlockCheck(Engines engines, Query query) implements Check {
     private boolean mayRaise() {
         return query.join().conditionsAlone().anyMatch(sql -> {
             try {
-                Outcome.pairwise(engines.spark, sql);
+                engines.askStockSpark(sql);
                 return false;
             } catch (Exception raised) {
                 return ExceptionUtils.indexOfType(raised, ArithmeticException.class) >= 0;

@@ -52,6 +52,12 @@ record Case(Database database, Map<String, String> settings, Statement query) {
             script.append("-- held as %s in %d partitions\n".formatted(table.storage(), table.partitions()));
             script.append("CREATE OR REPLACE TEMP VIEW %s AS %s;\n".formatted(table.name(), table.sql()));
         }
+        return script + statements();
+    }
+
+    /** The same without the tables. */
+    String statements() {
+        var script = new StringBuilder();
         settings.forEach((name, value) -> script.append("SET %s = %s;\n".formatted(name, value)));
         if (query instanceof NestedQuery nested) script.append("-- run by %s\n".formatted(nested.action()));
         return script.append(query.sql()).append(";\n").toString();

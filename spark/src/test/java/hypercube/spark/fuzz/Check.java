@@ -1,8 +1,10 @@
 package hypercube.spark.fuzz;
 
+import hypercube.spark.Answer;
 import hypercube.spark.Outcome;
 import java.sql.SQLException;
 import java.util.List;
+import org.apache.spark.sql.SparkSession;
 
 /** How one query is run and judged, which depends on its grammar. The tables and the settings are in place. */
 sealed interface Check permits BlockCheck, NestedCheck {
@@ -18,7 +20,14 @@ sealed interface Check permits BlockCheck, NestedCheck {
     /** Queries that differ in some constants, and may share a round with this one. */
     List<String> relatives(Dice dice);
 
-    Outcome run();
+    Outcome run(SparkSession session);
 
+    /** Whether DuckDB shows that stock Spark's answer is wrong. */
+    boolean refutes(Answer sparks) throws SQLException;
+
+    /** Whether Spark may have stopped reading a block's rows, which then shuffles less than its estimate. */
+    boolean mayStopEarly(Outcome outcome);
+
+    /** Judges all but the rows shuffled. */
     Verdict judge(Outcome outcome) throws SQLException;
 }

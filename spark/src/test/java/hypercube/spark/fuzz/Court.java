@@ -1,5 +1,6 @@
 package hypercube.spark.fuzz;
 
+import hypercube.spark.Answer;
 import hypercube.spark.Hypercube;
 import hypercube.spark.Outcome;
 import hypercube.spark.fuzz.Verdict.Agreed;
@@ -13,7 +14,7 @@ import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.SparkThrowable;
 
-/** Tries cases, one at a time. An error is a failure, unless Spark raises the same one without the engine. */
+/** Tries cases, one at a time. An error is a failure, unless stock Spark, which has none of our rules, raises it too. */
 record Court(Engines engines) {
     static final int MOST_ROWS = 5000 + Database.LARGEST_TABLE;
 
@@ -24,33 +25,32 @@ record Court(Engines engines) {
     static final String LEFT_TO_SPARK = "inner joins left to Spark";
 
     Verdict hear(Case trial) throws SQLException {
-        var settings = engines.spark.conf();
         engines.load(trial.database());
-        settings.set("spark.sql.shuffle.partitions", 2);
-        trial.settings().forEach(settings::set);
+        engines.set("spark.sql.shuffle.partitions", "2");
+        trial.settings().forEach(engines::set);
         try {
             return hear(trial, Check.of(engines, trial.query()));
         } finally {
-            trial.settings().keySet().forEach(settings::unset);
-            settings.set(Case.ZONE, "UTC");
+            trial.settings().keySet().forEach(engines::unset);
+            engines.set(Case.ZONE, "UTC");
         }
     }
 
-    private Verdict hear(Case trial, Check check) {
+    private Verdict hear(Case trial, Check check) throws SQLException {
         Outcome outcome;
         try {
             if (trial.settings().containsKey(Case.SHARE)) {
                 expectAmongRelatives(trial.query().sql(), check);
             }
-            outcome = Outcome.inANight(check::run);
+            outcome = Outcome.inANight(() -> check.run(engines.spark));
         } catch (Exception | AssertionError | StackOverflowError error) {
-            return sharedWithSpark(check, error)
-                    .<Verdict>map(Verdict.Shared::new)
-                    .orElseGet(() -> Failed.by(error));
+            return judgeError(check, error);
         }
         try {
             var verdict = check.judge(outcome);
-            return verdict instanceof Agreed agreed ? withTraitsOf(outcome, agreed) : verdict;
+            return verdict instanceof Agreed agreed
+                    ? judgeEstimate(check, outcome, withTraitsOf(outcome, agreed))
+                    : verdict;
         } catch (Exception error) {
             return Failed.by(error);
         }
@@ -70,12 +70,44 @@ record Court(Engines engines) {
         }
     }
 
-    private Optional<String> sharedWithSpark(Check check, Throwable error) {
+    private Verdict judgeEstimate(Check check, Outcome outcome, Agreed agreed) {
+        if (outcome.keptEstimate()) return agreed;
+        if (outcome.accuracy() > 1) return Failed.missedEstimate(outcome);
+        if (engines.isCluster() && outcome.report().estimate().rows() <= withFullReserve(outcome)) return agreed;
+        return check.mayStopEarly(outcome) ? agreed.with(Excuse.STOPPED_EARLY.words) : Failed.missedEstimate(outcome);
+    }
+
+    /** If one executor may hold all of a block's rows, 1.5 times the estimate must cover shuffling each of them twice. */
+    private static double withFullReserve(Outcome outcome) {
+        return outcome.report().blocks().stream()
+                .mapToDouble(block -> Math.ceil(2 * block.rows() / 1.5))
+                .sum();
+    }
+
+    /**
+     * Stock Spark may answer only because one of its own bugs has dropped the bad row. That excuses the error if DuckDB
+     * refutes the answer, and Spark's joins raise the same error once those bugs are mended.
+     */
+    private Verdict judgeError(Check check, Throwable error) throws SQLException {
+        var condition = condition(error);
+        if (condition.isEmpty()) return Failed.by(error);
+        Answer sparks;
         try {
-            Outcome.withoutEngine(engines.spark, check::run);
+            sparks = check.run(engines.stock).answer();
+        } catch (Exception raised) {
+            return condition(raised).equals(condition) ? new Verdict.Shared(condition.get()) : Failed.by(error);
+        }
+        return check.refutes(sparks) && errorOfMendedSpark(check).equals(condition)
+                ? new Verdict.MissedBySpark(condition.get())
+                : Failed.by(error);
+    }
+
+    private Optional<String> errorOfMendedSpark(Check check) {
+        try {
+            Outcome.withoutEngine(engines.spark, () -> check.run(engines.spark));
             return Optional.empty();
-        } catch (Exception sparks) {
-            return condition(error).filter(condition -> condition(sparks).equals(Optional.of(condition)));
+        } catch (Exception raised) {
+            return condition(raised);
         }
     }
 

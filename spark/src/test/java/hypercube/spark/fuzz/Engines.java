@@ -2,6 +2,7 @@ package hypercube.spark.fuzz;
 
 import hypercube.spark.Answer;
 import hypercube.spark.DuckDb;
+import hypercube.spark.LocalSpark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,13 +17,15 @@ import java.util.UUID;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.types.StructType;
 
-/** A session of Spark and a DuckDB that hold the same tables, for one thread. */
+/** A session with the engine, one of stock Spark, and a DuckDB, which all hold the same tables, for one thread. */
 final class Engines implements AutoCloseable {
     private static final StructType TEXT = StructType.fromDDL(String.join(" STRING, ", Table.COLUMNS) + " STRING");
 
     final SparkSession spark;
+    final SparkSession stock;
     final DuckDb duckDb = new DuckDb(1, Duration.ofSeconds(20));
 
     private final Path scratch = Files.createTempDirectory("fuzz");
@@ -30,8 +33,19 @@ final class Engines implements AutoCloseable {
 
     Engines(SparkSession shared) throws SQLException, IOException {
         spark = shared.newSession();
-        spark.conf().set("spark.sql.planChangeValidation", true);
+        stock = LocalSpark.stockSession(shared);
+        set("spark.sql.planChangeValidation", "true");
         duckDb.execute("CREATE MACRO datediff(later, earlier) AS later - earlier");
+    }
+
+    void set(String setting, String value) {
+        spark.conf().set(setting, value);
+        stock.conf().set(setting, value);
+    }
+
+    void unset(String setting) {
+        spark.conf().unset(setting);
+        stock.conf().unset(setting);
     }
 
     boolean isCluster() {
@@ -48,16 +62,29 @@ final class Engines implements AutoCloseable {
             var text = table.rows().stream().map(row -> RowFactory.create(row.toArray()));
             var rows = spark.createDataFrame(text.toList(), TEXT)
                     .selectExpr(table.decoders(Type::spark).toArray(String[]::new));
-            spark.catalog().dropTempView(table.name());
-            table.storage()
-                    .hold(rows, table.partitions() + (isCluster() ? 2 : 0), newFolder())
+            drop(table.name());
+            var held = table.storage().hold(rows, table.partitions() + (isCluster() ? 2 : 0), newFolder());
+            held.createOrReplaceTempView(table.name());
+            Dataset.ofRows(
+                            (org.apache.spark.sql.classic.SparkSession) stock,
+                            held.queryExecution().analyzed())
                     .createOrReplaceTempView(table.name());
         }
+    }
+
+    /** Replacing a view instead would uncache every query over a view of that name, in other threads' sessions too. */
+    private void drop(String view) {
+        spark.catalog().dropTempView(view);
+        stock.catalog().dropTempView(view);
     }
 
     /** Its name only. It goes when the engines are closed. */
     Path newFolder() {
         return scratch.resolve(UUID.randomUUID().toString());
+    }
+
+    Answer askStockSpark(String sql) {
+        return Answer.of(stock.sql(sql));
     }
 
     /** Nothing if DuckDB raises an error, or takes too long. */
@@ -78,7 +105,7 @@ final class Engines implements AutoCloseable {
 
     @Override
     public void close() throws SQLException, IOException {
-        List.copyOf(loaded.keySet()).forEach(spark.catalog()::dropTempView);
+        List.copyOf(loaded.keySet()).forEach(this::drop);
         duckDb.close();
         FileUtils.deleteDirectory(scratch.toFile());
     }

@@ -19,12 +19,15 @@ final class FuzzTally {
         return counts.merge(trait, 1, Integer::sum);
     }
 
-    /** Why the run does not pass. Empty answers and fallbacks are easy ways to agree, so too many of either count too. */
+    /** Why the run does not pass. Empty answers, fallbacks and excuses are easy ways to agree, so too many count too. */
     List<String> objections() {
         var objections = new ArrayList<String>();
         if (of(FAILED) > 0) objections.add(of(FAILED) + " cases failed");
         if (of(Court.NOT_EMPTY) < of(QUERIES) / 2) objections.add("most cases gave no rows");
         if (shareInTheCube() < LEAST_SHARE_IN_THE_CUBE) objections.add("too many inner joins were left to Spark");
+        for (Excuse excuse : Excuse.values()) {
+            if (of(excuse.words) > excuse.cap(of(QUERIES))) objections.add("too often, " + excuse.words);
+        }
         return objections;
     }
 

@@ -5,6 +5,7 @@ import static hypercube.spark.fuzz.Cases.SEEDS_PER_DATABASE;
 import hypercube.spark.LocalSpark;
 import hypercube.spark.fuzz.Verdict.Agreed;
 import hypercube.spark.fuzz.Verdict.Failed;
+import hypercube.spark.fuzz.Verdict.MissedBySpark;
 import hypercube.spark.fuzz.Verdict.Shared;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -116,12 +117,14 @@ public final class Fuzzer {
             tally.count("agreed");
             agreed.traits().forEach(tally::count);
         } else if (verdict instanceof Shared shared) {
-            tally.count("Spark fails too: " + shared.error());
+            tally.count(Excuse.SHARED_ERROR.words);
+            tally.count(Excuse.SHARED_ERROR.words + ": " + shared.error());
+        } else if (verdict instanceof MissedBySpark missed) {
+            tally.count(Excuse.ERROR_MISSED_BY_SPARK.words);
+            System.out.printf("Seed %d raises %s where stock Spark gives a wrong answer%n", seed, missed.error());
         } else if (verdict instanceof Failed failed) {
             tally.count(FuzzTally.FAILED);
-            System.out.printf(
-                    "Seed %d failed: %s%n%s%n%s%n",
-                    seed, failed.kind(), failed.detail(), trial.query().sql());
+            System.out.printf("Seed %d failed: %s%n%s%n%s", seed, failed.kind(), failed.detail(), trial.statements());
             if (tally.count(FuzzTally.FAILED + ": " + failed.kind()) <= REPRODUCTIONS_PER_KIND) {
                 reproduce(court, seed, trial, failed);
             }

@@ -35,4 +35,17 @@ class FuzzerTest {
                     List.of(), Fuzzer.run(cluster, 480, 160, LocalSpark.CORES).objections());
         }
     }
+
+    @Test
+    void aRunWithTooManyExcusesFails() {
+        for (Excuse excuse : Excuse.values()) {
+            var tally = new FuzzTally();
+            for (int i = 0; i < 100; i++) {
+                List.of(FuzzTally.QUERIES, Court.NOT_EMPTY, Court.IN_THE_CUBE).forEach(tally::count);
+            }
+            assertEquals(List.of(), tally.objections());
+            for (int i = 0; i < 6; i++) tally.count(excuse.words);
+            assertEquals(List.of("too often, " + excuse.words), tally.objections());
+        }
+    }
 }

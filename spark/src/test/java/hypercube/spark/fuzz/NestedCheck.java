@@ -15,12 +15,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 
 /**
- * Checks a nested query's rows, their order, its columns' types, and its estimate. DuckDB alone decides. Spark's own
+ * Checks a nested query's rows, their order, and its columns' types. DuckDB alone decides. Spark's own
  * plan can be wrong about limits and orders in the same way as ours, so its agreeing with us excuses nothing.
  */
 final class NestedCheck implements Check {
@@ -72,9 +73,9 @@ final class NestedCheck implements Check {
     }
 
     @Override
-    public Outcome run() {
-        try (var watch = Hypercube.watch(engines.spark, estimate -> {})) {
-            var frame = engines.spark.sql(query.sql());
+    public Outcome run(SparkSession session) {
+        try (var watch = Hypercube.watch(session, estimate -> {})) {
+            var frame = session.sql(query.sql());
             schema = frame.schema();
             var answer = Answer.of(query.action().rows(frame, engines.newFolder()));
             if (query.action() == Action.COLLECT) {
@@ -85,6 +86,18 @@ final class NestedCheck implements Check {
             }
             return new Outcome(answer, watch.report());
         }
+    }
+
+    @Override
+    public boolean refutes(Answer sparks) throws SQLException {
+        return !comparable(sparks).equals(expectedAsWritten(comparable(sparks)));
+    }
+
+    /** Spark stops at a limit, and never reads a block whose rows it would join with none. */
+    @Override
+    public boolean mayStopEarly(Outcome outcome) {
+        return outcome.report().blocks().stream().anyMatch(block -> block.rows() == 0)
+                || SparksPlan.of(engines, query).limitsAJoin();
     }
 
     @Override
@@ -100,12 +113,9 @@ final class NestedCheck implements Check {
             expected = expectedAsWritten(answer);
         }
         if (!answer.equals(expected)) {
-            var sparks = comparable(Outcome.pairwise(engines.spark, query.sql()));
-            var note = sparks.equals(expectedAsWritten(sparks)) ? "" : ", and Spark's own is wrong too";
+            var note = refutes(engines.askStockSpark(query.sql())) ? ", and Spark's own is wrong too" : "";
             return new Failed("wrong answer to a query that is " + query.form(), answer.against(expected) + note);
         }
-        // A LIMIT or an empty input may stop a join early, so there is no lower bound.
-        if (outcome.accuracy() > 1 && !outcome.keptEstimate()) return Failed.missedEstimate(outcome);
         if (query.action() == Action.COLLECT && query.sql().hashCode() % EXPLAIN_PERIOD == 0) {
             QueryEstimate explained = Hypercube.explain(engines.spark.sql(query.sql()));
             int blocks = outcome.report().estimate().blocks().size();

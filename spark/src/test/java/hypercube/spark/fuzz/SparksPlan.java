@@ -1,9 +1,7 @@
 package hypercube.spark.fuzz;
 
-import hypercube.spark.Outcome;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.plans.InnerLike;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LocalLimit;
@@ -11,12 +9,10 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Sort;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** What Spark's optimiser makes of a query without the engine. The engine is excused only for what shows here. */
+/** What stock Spark's optimiser makes of a query. The engine is excused only for what shows here. */
 record SparksPlan(LogicalPlan root) {
-    static SparksPlan of(SparkSession spark, Query query) {
-        return Outcome.withoutEngine(
-                spark,
-                () -> new SparksPlan(spark.sql(query.sql()).queryExecution().optimizedPlan()));
+    static SparksPlan of(Engines engines, Statement query) {
+        return new SparksPlan(engines.stock.sql(query.sql()).queryExecution().optimizedPlan());
     }
 
     /** Whether a limit, or a join that is not inner, was pushed between two inner joins. */
@@ -25,6 +21,10 @@ record SparksPlan(LogicalPlan root) {
                 .flatMap(
                         join -> join.find(node -> node instanceof LocalLimit || node instanceof Join && !isInner(node)))
                 .anyMatch(SparksPlan::joins);
+    }
+
+    boolean limitsAJoin() {
+        return find(LocalLimit.class::isInstance).anyMatch(SparksPlan::joins);
     }
 
     boolean sortsAJoin() {
