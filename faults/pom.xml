@@ -71,7 +71,8 @@
                   <goal>exec</goal>
                 </goals>
                 <configuration>
-                  <commandlineArgs>strike --seed 2 --cores 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor freeze_executor</commandlineArgs>
+                  <!-- This seed aims both faults at a query that is joining. -->
+                  <commandlineArgs>strike --seed 12 --cores 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor freeze_executor</commandlineArgs>
                 </configuration>
               </execution>
             </executions>
