@@ -16,6 +16,9 @@ import java.util.stream.IntStream;
 
 /** Puts a block's estimate together from its statistics, its plan and its mappers' counts. */
 public final class EstimateBuilder {
+    private static final String RESERVE_NOTE =
+            "Losing one executor may cost over half of the rows, so the estimate has %,d in reserve.";
+
     private final StatisticsCollector collector;
     private final JoinQuery query;
     private final double[] statedRows;
@@ -29,12 +32,44 @@ public final class EstimateBuilder {
         this.capacity = capacity;
     }
 
+    /**
+     * For a block whose rows all go to one cell.
+     *
+     * @param rows by atom
+     * @param workers what the textbook's grid would have been laid out for
+     * @param mayBeLost whether the cell may have to be fetched a second time, which the estimate must then leave room for
+     */
+    public static JoinEstimate ofOneCell(
+            JoinQuery query, long[] rows, double[] statedRows, int workers, boolean mayBeLost) {
+        long total = Arrays.stream(rows).sum();
+        long reserve = mayBeLost ? (total + 2) / 3 : 0;
+        List<String> notes = new ArrayList<>(List.of("So few rows are left that one task joins them all."));
+        if (reserve > 0) {
+            notes.add(RESERVE_NOTE.formatted(reserve));
+        }
+        var atoms = IntStream.range(0, query.size())
+                .mapToObj(atom -> describe(query, atom, rows[atom], 1))
+                .toList();
+        double[] stated = IntStream.range(0, query.size())
+                .mapToDouble(atom -> Math.max(rows[atom], statedRows[atom]))
+                .toArray();
+        return new JoinEstimate(
+                1,
+                1,
+                unshared(query),
+                atoms,
+                total + reserve,
+                total,
+                textbookRows(query, stated, workers),
+                0,
+                0,
+                notes);
+    }
+
     /** For a block in which some atom has no rows. */
     public JoinEstimate empty() {
-        Map<String, Integer> shares = new LinkedHashMap<>();
-        query.variables().forEach(variable -> shares.put(variable, 1));
         var notes = List.of("An input has no rows that can join, so nothing is shuffled.");
-        return estimate(0, shares, new double[query.size()], new long[1], notes);
+        return estimate(0, unshared(query), new double[query.size()], new long[1], notes);
     }
 
     /** @param announced the cells' rows, and any reserve for a loss */
@@ -61,8 +96,7 @@ public final class EstimateBuilder {
         }
         long reserve = announced - Arrays.stream(cellRows).sum();
         if (reserve > 0) {
-            notes.add("Losing one executor may cost over half of the rows, so the estimate has %,d in reserve."
-                    .formatted(reserve));
+            notes.add(RESERVE_NOTE.formatted(reserve));
         }
         return estimate(announced, plan.shares(), copies, cellRows, notes);
     }
@@ -90,33 +124,44 @@ public final class EstimateBuilder {
             long rows, Map<String, Integer> shares, double[] copies, long[] cellRows, List<String> notes) {
         int cells = cellRows.length;
         int workers = capacity.workers().orElse(cells);
-        var sizes = new RelationStatistics(
-                query,
-                Arrays.stream(statedRows).mapToObj(AtomStatistics::ofSize).toList());
-        GridScheme textbook = new GridSchemeEnumerator(sizes, List.of()).separate();
         return new JoinEstimate(
                 workers,
                 cells,
                 shares,
                 IntStream.range(0, query.size())
-                        .mapToObj(atom -> describe(atom, copies[atom]))
+                        .mapToObj(atom -> describe(
+                                query,
+                                atom,
+                                Math.round(collector.profiles().get(atom).rows()),
+                                copies[atom]))
                         .toList(),
                 rows,
                 Arrays.stream(cellRows).max().orElse(0),
-                Math.round(ShareSearch.best(
-                                sizes, textbook, capacity.workers().orElse(capacity.machines() * capacity.cores()))
-                        .rows()),
+                textbookRows(query, statedRows, capacity.workers().orElse(capacity.machines() * capacity.cores())),
                 collector.bytes(),
                 collector.passes(),
                 notes);
     }
 
-    private JoinEstimate.AtomEstimate describe(int index, double copies) {
+    private static Map<String, Integer> unshared(JoinQuery query) {
+        Map<String, Integer> shares = new LinkedHashMap<>();
+        query.variables().forEach(variable -> shares.put(variable, 1));
+        return shares;
+    }
+
+    private static long textbookRows(JoinQuery query, double[] statedRows, int workers) {
+        var sizes = new RelationStatistics(
+                query,
+                Arrays.stream(statedRows).mapToObj(AtomStatistics::ofSize).toList());
+        GridScheme textbook = new GridSchemeEnumerator(sizes, List.of()).separate();
+        return Math.round(ShareSearch.best(sizes, textbook, workers).rows());
+    }
+
+    private static JoinEstimate.AtomEstimate describe(JoinQuery query, int index, long rows, double copies) {
         Atom atom = query.atom(index);
         var variables = atom.keys().stream()
                 .map(key -> query.variables().get(key.variable()))
                 .toList();
-        long rows = Math.round(collector.profiles().get(index).rows());
         return new JoinEstimate.AtomEstimate(atom.name(), variables, rows, copies);
     }
 }

@@ -57,6 +57,14 @@ public final class GridPlanner {
         this.spillCosts = new SpillCostModel(statistics, selectivity, capacity);
     }
 
+    /** The loops for a join that is not cut into cells at all. */
+    public static JoinOrder orderOfOneCell(JoinQuery query, List<AtomStatistics> profiles) {
+        var statistics = new RelationStatistics(query, profiles);
+        GridScheme scheme = new GridSchemeEnumerator(statistics, List.of()).separate();
+        return new JoinOrderOptimizer(new SelectivityEstimator(statistics))
+                .best(ShareSearch.best(statistics, scheme, 1));
+    }
+
     /** About what {@link #plan} would ship, found quickly. */
     public double bytes() {
         return contenders(capacity.nominalWorkers()).get(0).bytes();

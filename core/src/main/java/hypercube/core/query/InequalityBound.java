@@ -27,6 +27,23 @@ public record InequalityBound(Measure low, Measure high, double factor, double o
         return (lowValue - (offset + slack * (1 + 2 * slack) * Math.abs(lowValue - offset))) / factor;
     }
 
+    public void ceilings(double[] highValues, int count, double[] ceilings) {
+        for (int i = 0; i < count; i++) {
+            ceilings[i] = ceiling(highValues[i]);
+        }
+    }
+
+    public void floors(double[] lowValues, int count, double[] floors) {
+        for (int i = 0; i < count; i++) {
+            floors[i] = floor(lowValues[i]);
+        }
+    }
+
+    /** The same bound between other measures, which are equal to these in every tuple. */
+    public InequalityBound between(Measure otherLow, Measure otherHigh) {
+        return new InequalityBound(otherLow, otherHigh, factor, offset, slack);
+    }
+
     /** Chains this bound with one on its {@code high}. */
     public InequalityBound through(InequalityBound next) {
         double carried = factor * next.offset;

@@ -30,11 +30,20 @@ public record JoinEstimate(
         }
     }
 
-    /** With more notes, before the others. */
-    public JoinEstimate noting(List<String> first) {
+    /** With the filters and passes of a reduction that came first, and with more notes before the others. */
+    public JoinEstimate after(long filterBytes, int passes, List<String> first) {
         var all = Stream.concat(first.stream(), notes.stream()).toList();
         return new JoinEstimate(
-                workers, cells, shares, atoms, rows, workerRowsMax, textbookRows, surveyBytes, surveyPasses, all);
+                workers,
+                cells,
+                shares,
+                atoms,
+                rows,
+                workerRowsMax,
+                textbookRows,
+                surveyBytes + filterBytes,
+                surveyPasses + passes,
+                all);
     }
 
     Map<String, Object> fields() {

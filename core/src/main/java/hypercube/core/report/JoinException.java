@@ -8,7 +8,6 @@ public class JoinException extends RuntimeException {
     public enum Code {
         CANCELLED,
         DISK_FULL,
-        SHARED_JOIN_FAILED,
         SLACK_EXHAUSTED,
         WORKERS_LOST
     }

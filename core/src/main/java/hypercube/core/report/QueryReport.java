@@ -7,9 +7,11 @@ import java.util.Map;
  * What a query shuffled, beside its estimate.
  *
  * @param otherRows rows that Spark moved outside the cube; a broadcast row counts once for each executor
- * @param borrowedRows those of the blocks' rows that another query shuffled, in a round that served both
+ * @param layoutRows the rows that were moved to build a layout, if this query was the first to use it
+ * @param networkBytes all that crossed between executors for the query, the layout's rows included
  */
-public record QueryReport(QueryEstimate estimate, List<JoinReport> blocks, long otherRows, long borrowedRows) {
+public record QueryReport(
+        QueryEstimate estimate, List<JoinReport> blocks, long otherRows, long layoutRows, long networkBytes) {
     public long shuffledRows() {
         return blocks.stream().mapToLong(JoinReport::rows).sum();
     }
@@ -18,7 +20,8 @@ public record QueryReport(QueryEstimate estimate, List<JoinReport> blocks, long 
     public Map<String, Object> fields() {
         var fields = estimate.fields();
         fields.put("shuffled_rows", shuffledRows());
-        fields.put("physical_rows", shuffledRows() - borrowedRows);
+        fields.put("physical_rows", shuffledRows() + layoutRows);
+        fields.put("network_bytes", networkBytes);
         fields.put(
                 "shuffled_bytes", blocks.stream().mapToLong(JoinReport::bytes).sum());
         fields.put(

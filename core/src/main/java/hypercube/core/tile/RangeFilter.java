@@ -28,14 +28,18 @@ public record RangeFilter(int column, long low, long high) implements Serializab
         return kept;
     }
 
-    /** Has no branch, since a filter that passes a third of the rows would mispredict all the time. */
+    /**
+     * 1 if the distance is greater than the span, both taken as unsigned, and otherwise 0. It has no branch, since a
+     * filter that passes a third of the rows would mispredict all the time.
+     */
+    public static long exceeds(long distance, long span) {
+        return (~span & distance | ~(span ^ distance) & span - distance) >>> 63;
+    }
+
     private long inside(long[] words, int first, int count) {
-        long span = high - low;
         long outside = 0;
         for (int i = 0; i < count; i++) {
-            long distance = words[first + i] - low;
-            long borrow = ~span & distance | ~(span ^ distance) & span - distance;
-            outside |= borrow >>> 63 << i;
+            outside |= exceeds(words[first + i] - low, high - low) << i;
         }
         return ~outside;
     }

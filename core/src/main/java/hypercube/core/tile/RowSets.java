@@ -16,6 +16,55 @@ public final class RowSets {
         return bits;
     }
 
+    public static long[] none(int size) {
+        return new long[(size + 63) / 64];
+    }
+
+    /** For a set that is still being built. */
+    public static void add(long[] bits, int row) {
+        bits[row >>> 6] |= 1L << row;
+    }
+
+    /** The first row of the set from {@code from} on, or {@code to} if there is none before that. */
+    public static int next(long[] bits, int from, int to) {
+        if (from >= to) {
+            return to;
+        }
+        int at = from >>> 6;
+        long word = bits[at] & -1L << from;
+        for (int last = to - 1 >>> 6; word == 0; word = bits[at]) {
+            if (++at > last) {
+                return to;
+            }
+        }
+        return Math.min(to, at * 64 + Long.numberOfTrailingZeros(word));
+    }
+
+    /** Appends the set's rows between {@code from} and {@code to} to the first {@code count}, and returns the new count. */
+    public static int append(long[] bits, int from, int to, int[] rows, int count) {
+        for (int at = from >>> 6, last = to - 1 >> 6; at <= last; at++) {
+            long word = bits[at] & (at == from >>> 6 ? -1L << from : -1L) & (at == last ? -1L >>> -to : -1L);
+            for (; word != 0; word &= word - 1) {
+                rows[count++] = at * 64 + Long.numberOfTrailingZeros(word);
+            }
+        }
+        return count;
+    }
+
+    /** For each word of the set, how many rows come before it. */
+    public static int[] ranks(long[] bits) {
+        int[] ranks = new int[bits.length + 1];
+        for (int at = 0; at < bits.length; at++) {
+            ranks[at + 1] = ranks[at] + Long.bitCount(bits[at]);
+        }
+        return ranks;
+    }
+
+    /** How many of the set's rows come before this one. */
+    public static int rank(long[] bits, int[] ranks, int row) {
+        return ranks[row >>> 6] + Long.bitCount(bits[row >>> 6] & (1L << row) - 1);
+    }
+
     public static boolean has(long[] bits, int row) {
         return (bits[row >>> 6] >>> row & 1) != 0;
     }

@@ -87,7 +87,8 @@ public final class WordColumn implements Serializable {
                 heap, offset(row), offset(row) + length(row), heap, offset(other), offset(other) + length(other));
     }
 
-    WordColumn gather(int[] rows, int count) {
+    /** The first {@code count} of these rows, with a heap of their own. */
+    public WordColumn gather(int[] rows, int count) {
         var builder = new WordColumnBuilder(count);
         for (int i = 0; i < count; i++) {
             int row = rows[i];

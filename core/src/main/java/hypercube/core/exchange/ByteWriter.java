@@ -1,0 +1,65 @@
+package hypercube.core.exchange;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Builds a message of words and variable-length numbers, for a {@link ByteReader}. */
+public final class ByteWriter {
+    static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int LONGEST_NUMBER_BYTES = 10;
+
+    private byte[] bytes = new byte[256];
+    private int length;
+
+    /** Seven bits to a byte, so small numbers that are not negative are short. */
+    public ByteWriter number(long value) {
+        reserve(LONGEST_NUMBER_BYTES);
+        for (; value >>> 7 != 0; value >>>= 7) {
+            bytes[length++] = (byte) (value | 128);
+        }
+        bytes[length++] = (byte) value;
+        return this;
+    }
+
+    public void word(long value) {
+        reserve(Long.BYTES);
+        WORD.set(bytes, length, value);
+        length += Long.BYTES;
+    }
+
+    public ByteWriter append(byte[] more) {
+        return append(more, more.length);
+    }
+
+    public ByteWriter append(ByteWriter more) {
+        return append(more.bytes, more.length);
+    }
+
+    public int length() {
+        return length;
+    }
+
+    public ByteWriter clear() {
+        length = 0;
+        return this;
+    }
+
+    public byte[] toArray() {
+        return Arrays.copyOf(bytes, length);
+    }
+
+    private ByteWriter append(byte[] more, int count) {
+        reserve(count);
+        System.arraycopy(more, 0, bytes, length, count);
+        length += count;
+        return this;
+    }
+
+    private void reserve(int count) {
+        if (length + count > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(length, count), 2 * bytes.length));
+        }
+    }
+}

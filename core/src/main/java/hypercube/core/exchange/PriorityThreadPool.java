@@ -1,0 +1,93 @@
+package hypercube.core.exchange;
+
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+
+/**
+ * An executor's threads for work on its layout. The operation that has had the least time so far goes first, so a
+ * selective query does not wait behind the passes of a large one.
+ */
+public final class PriorityThreadPool implements AutoCloseable {
+    private record Piece(long servedNanos, long arrival, Runnable work) implements Runnable {
+        @Override
+        public void run() {
+            work.run();
+        }
+    }
+
+    private final ThreadPoolExecutor threads;
+    private final AtomicLong arrivals = new AtomicLong();
+
+    public PriorityThreadPool(int cores, ThreadFactory factory) {
+        var order = Comparator.comparingLong(Piece::servedNanos).thenComparingLong(Piece::arrival);
+        var queue =
+                new PriorityBlockingQueue<Runnable>(cores, (one, other) -> order.compare((Piece) one, (Piece) other));
+        threads = new ThreadPoolExecutor(cores, cores, 1, TimeUnit.MINUTES, queue, factory);
+        threads.prestartAllCoreThreads();
+    }
+
+    /** The work of one operation, whose time is added up. */
+    public final class Account {
+        private final AtomicLong servedNanos = new AtomicLong();
+
+        /** Runs the pieces side by side. After a failure it starts no more, and ends once those under way have. */
+        public CompletableFuture<Void> forEach(int pieces, IntConsumer work) {
+            if (pieces == 0) {
+                return CompletableFuture.completedFuture(null);
+            }
+            var done = new CompletableFuture<Void>();
+            var left = new AtomicInteger(pieces);
+            var failure = new AtomicReference<Throwable>();
+            long served = servedNanos.get();
+            for (int index = 0; index < pieces; index++) {
+                int piece = index;
+                threads.execute(new Piece(served, arrivals.incrementAndGet(), () -> {
+                    attempt(() -> work.accept(piece), failure);
+                    if (left.decrementAndGet() > 0) {
+                        return;
+                    }
+                    if (failure.get() == null) {
+                        done.complete(null);
+                    } else {
+                        done.completeExceptionally(failure.get());
+                    }
+                }));
+            }
+            return done;
+        }
+
+        public long servedNanos() {
+            return servedNanos.get();
+        }
+
+        /** Errors are caught too, or the other members would wait for ever for one that has run out of memory. */
+        private void attempt(Runnable work, AtomicReference<Throwable> failure) {
+            long start = System.nanoTime();
+            try {
+                if (failure.get() == null) {
+                    work.run();
+                }
+            } catch (Throwable thrown) {
+                failure.compareAndSet(null, thrown);
+            }
+            servedNanos.addAndGet(System.nanoTime() - start);
+        }
+    }
+
+    public Account newAccount() {
+        return new Account();
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+}

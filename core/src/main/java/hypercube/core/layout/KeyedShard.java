@@ -1,0 +1,33 @@
+package hypercube.core.layout;
+
+import hypercube.core.tile.ColumnarRows;
+import hypercube.core.tile.WordColumn;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One shard of one copy of a table: its rows, grouped by the copy's key and sorted within each group.
+ *
+ * @param twins by the other copy. The first copy has an index for each of the others, and they have one for the first
+ */
+public record KeyedShard(int size, List<PackedColumn> columns, KeyGroups groups, Map<Integer, TwinIndex> twins) {
+
+    public PackedColumn column(int index) {
+        return columns.get(index);
+    }
+
+    /** Some rows, with the wanted columns in the order given. */
+    public ColumnarRows gather(int[] wanted, int[] rows, int from, int count) {
+        var gathered = new WordColumn[wanted.length];
+        for (int i = 0; i < wanted.length; i++) {
+            gathered[i] = column(wanted[i]).gather(rows, from, count);
+        }
+        return new ColumnarRows(count, gathered);
+    }
+
+    long bytes() {
+        return groups.bytes()
+                + columns.stream().mapToLong(PackedColumn::bytes).sum()
+                + twins.values().stream().mapToLong(TwinIndex::bytes).sum();
+    }
+}

@@ -1,0 +1,75 @@
+package hypercube.core.layout;
+
+import java.io.Serializable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The shards that one member of a layout holds. */
+public final class LocalLayout {
+    private final LayoutSpec spec;
+    private final ShardAssignment assignment;
+    private final int member;
+
+    /** By table, copy and place. */
+    private final KeyedShard[][][] shards;
+
+    /**
+     * What some members hold of one table.
+     *
+     * @param extremes by column
+     */
+    public record TableSummary(long rows, List<ColumnExtremes> extremes) implements Serializable {
+        public TableSummary and(TableSummary other) {
+            var both = IntStream.range(0, extremes.size())
+                    .mapToObj(column -> extremes.get(column).and(other.extremes.get(column)));
+            return new TableSummary(rows + other.rows, both.toList());
+        }
+    }
+
+    LocalLayout(LayoutSpec spec, ShardAssignment assignment, int member, KeyedShard[][][] shards) {
+        this.spec = spec;
+        this.assignment = assignment;
+        this.member = member;
+        this.shards = shards;
+    }
+
+    public LayoutSpec spec() {
+        return spec;
+    }
+
+    public ShardAssignment assignment() {
+        return assignment;
+    }
+
+    /** How many shards of each copy are here. */
+    public int places() {
+        return assignment.count(member);
+    }
+
+    public int shardAt(int place) {
+        return assignment.shard(member, place);
+    }
+
+    public KeyedShard shard(int table, int copy, int place) {
+        return shards[table][copy][place];
+    }
+
+    public long bytes() {
+        return Stream.of(shards)
+                .flatMap(Arrays::stream)
+                .flatMap(Arrays::stream)
+                .mapToLong(KeyedShard::bytes)
+                .sum();
+    }
+
+    public TableSummary summary(int table) {
+        var extremes = IntStream.range(0, spec.tables().get(table).columns())
+                .mapToObj(column -> Stream.of(shards[table][0])
+                        .map(shard -> shard.column(column).extremes())
+                        .reduce(ColumnExtremes.NONE, ColumnExtremes::and));
+        return new TableSummary(
+                Stream.of(shards[table][0]).mapToLong(KeyedShard::size).sum(), extremes.toList());
+    }
+}

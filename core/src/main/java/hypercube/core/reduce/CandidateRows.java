@@ -1,0 +1,134 @@
+package hypercube.core.reduce;
+
+import hypercube.core.layout.KeyGroups;
+import hypercube.core.layout.KeyedShard;
+import hypercube.core.tile.RowSets;
+import java.util.Arrays;
+
+/** One atom's rows at a batch of keys, key after key, while a revision works on them. */
+final class CandidateRows {
+    static final int BATCH_KEYS = 512;
+    private static final int BATCH_ROWS = 2048;
+
+    final KeyedShard shard;
+    int count;
+    int[] rows = new int[2 * BATCH_ROWS];
+
+    /** Null unless the rows have cycle masks, or are to get them. */
+    long[] masks;
+
+    /** Where each key's rows end. */
+    final int[] ends = new int[BATCH_KEYS];
+
+    private final KeyGroups groups;
+    private final LiveRows live;
+    private final RelationFilter filter;
+
+    /** Where each key's group ends in the shard. */
+    private final int[] groupEnds = new int[BATCH_KEYS];
+
+    private int nextRow;
+    private int nextGroup;
+
+    /**
+     * @param live the rows to take, or null for all
+     * @param filter what they have yet to pass, or null. Rows that have masks have passed it
+     */
+    CandidateRows(KeyedShard shard, LiveRows live, RelationFilter filter, boolean hasMasks) {
+        this.shard = shard;
+        this.groups = shard.groups();
+        this.live = live;
+        this.filter = filter;
+        this.masks = hasMasks ? new long[rows.length] : null;
+    }
+
+    /** Takes the rows of the next few ordinary keys that have any. Returns how many keys it has put in {@code keys}. */
+    int takeNextKeys(long[] keys) {
+        count = 0;
+        int end = groups.start(groups.ordinary());
+        int taken = 0;
+        while (taken < BATCH_KEYS && count < BATCH_ROWS && (nextRow = RowSets.next(live.bits, nextRow, end)) < end) {
+            int group = groups.groupOf(nextRow);
+            keys[taken] = groups.key(group);
+            append(nextRow, groups.end(group));
+            nextRow = groups.end(group);
+            ends[taken++] = count;
+        }
+        return taken;
+    }
+
+    /** Takes the rows of those keys at which {@code wanted} still has some. The keys ascend from batch to batch. */
+    void take(long[] keys, int keyCount, CandidateRows wanted) {
+        count = 0;
+        for (int key = 0, before = 0; key < keyCount; before = wanted.ends[key++]) {
+            groupEnds[key] = 0;
+            if (wanted.ends[key] > before) {
+                nextGroup = groups.seek(keys[key], nextGroup);
+                if (nextGroup < groups.ordinary() && groups.key(nextGroup) == keys[key]) {
+                    append(groups.start(nextGroup), groupEnds[key] = groups.end(nextGroup));
+                }
+            }
+            ends[key] = count;
+        }
+        if (applyFilter()) {
+            for (int key = 0, end = 0; key < keyCount; ends[key++] = end) {
+                while (end < count && rows[end] < groupEnds[key]) {
+                    end++;
+                }
+            }
+        }
+    }
+
+    void takeHeavy(int heavy) {
+        count = 0;
+        append(groups.start(groups.ordinary() + heavy), groups.end(groups.ordinary() + heavy));
+        applyFilter();
+    }
+
+    /** Drops the rows that have no bit left in {@code kept}, and makes that the mask of the others. */
+    void retain(long[] kept, int keyCount) {
+        int left = 0;
+        for (int key = 0, index = 0; key < keyCount; ends[key++] = left) {
+            for (int end = ends[key]; index < end; index++) {
+                long mask = kept[index];
+                rows[left] = rows[index];
+                kept[left] = mask;
+                left += (int) ((mask | -mask) >>> 63);
+            }
+        }
+        count = left;
+        if (masks != null) {
+            System.arraycopy(kept, 0, masks, 0, left);
+        }
+    }
+
+    private void append(int from, int to) {
+        if (count + to - from > rows.length) {
+            rows = Arrays.copyOf(rows, count + to - from + BATCH_ROWS + count / 2);
+            masks = masks == null ? null : Arrays.copyOf(masks, rows.length);
+        }
+        int before = count;
+        if (live != null) {
+            count = RowSets.append(live.bits, from, to, rows, count);
+        } else {
+            for (int row = from; row < to; row++) {
+                rows[before + row - from] = row;
+            }
+            count += to - from;
+        }
+        if (masks != null && count > before) {
+            if (live != null && live.masks != null) {
+                System.arraycopy(live.masks, live.rank(rows[before]), masks, before, count - before);
+            } else {
+                Arrays.fill(masks, before, count, -1);
+            }
+        }
+    }
+
+    /** Returns whether any row was dropped. */
+    private boolean applyFilter() {
+        int before = count;
+        count = filter == null ? count : filter.keep(shard, rows, count);
+        return count < before;
+    }
+}

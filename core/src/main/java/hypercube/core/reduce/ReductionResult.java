@@ -1,0 +1,27 @@
+package hypercube.core.reduce;
+
+import java.io.Serializable;
+import java.util.List;
+
+/**
+ * What a reduction has left, over all shards.
+ *
+ * @param atoms by atom. Those of the lookups are missing if the lookups were left out
+ * @param matchingPairs about how many pairs of survivors share a key, at the link where they are most
+ * @param filterBytes all the sets of rows and masks that shards sent each other
+ * @param networkBytes the part of that, and of the counts, that went to another executor
+ */
+public record ReductionResult(
+        List<Survivors> atoms, long matchingPairs, int passes, long filterBytes, long networkBytes)
+        implements Serializable {
+
+    /**
+     * @param copy the copy of its table in which they are to be read
+     * @param filteredRows about how many pass the atom's own filters
+     */
+    public record Survivors(int copy, long rows, long filteredRows) implements Serializable {}
+
+    public long rows() {
+        return atoms.stream().mapToLong(Survivors::rows).sum();
+    }
+}

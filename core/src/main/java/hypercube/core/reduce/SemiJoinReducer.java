@@ -1,0 +1,287 @@
+package hypercube.core.reduce;
+
+import hypercube.core.exchange.MemoryQueue;
+import hypercube.core.exchange.PeerExchange;
+import hypercube.core.exchange.PriorityThreadPool;
+import hypercube.core.layout.LocalLayout;
+import hypercube.core.tile.ColumnarRows;
+import hypercube.core.tile.WordColumn;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Runs reductions over one member's part of a layout, many at once, and keeps their survivors until they are released.
+ *
+ * <p>Every member runs every reduction. After each pass they exchange their counts, and each then works out the same next
+ * pass, so no coordinator takes part. The survivors depend only on the layout and the plan, and not on the members or on
+ * timing. After a loss they can therefore be computed again, and are the same.
+ */
+public final class SemiJoinReducer {
+    /** What reductions may hold beside the layout, for each row of its tables. */
+    public static final int WORKING_BYTES_PER_ROW = 32;
+
+    private static final int BITMAP_BYTES_PER_ROW = 8;
+    private static final int MASK_BYTES_PER_ROW = 16;
+
+    /** A masked row has its mask in two copies, and once more while it is revised or sent. */
+    private static final int BYTES_PER_MASKED_ROW = 24;
+
+    private static final int CHUNK_ROWS = 1 << 16;
+
+    private final LocalLayout layout;
+    private final PeerExchange exchange;
+    private final PriorityThreadPool pool;
+    private final PredicateCache predicates = new PredicateCache();
+    private final Map<Long, Reduction> reductions = new ConcurrentHashMap<>();
+
+    /**
+     * The memory of the whole cluster. Only the first member waits for it, and the others wait for that one's counts.
+     * If each had its own queue, they could admit different reductions and then wait for each other.
+     */
+    private final MemoryQueue bitmapMemory;
+
+    private final MemoryQueue maskMemory;
+
+    /** @param layoutRows of all the tables, on all the members */
+    public SemiJoinReducer(LocalLayout layout, long layoutRows, PeerExchange exchange, PriorityThreadPool pool) {
+        this.layout = layout;
+        this.exchange = exchange;
+        this.pool = pool;
+        this.bitmapMemory = new MemoryQueue(Math.max(1 << 20, BITMAP_BYTES_PER_ROW * layoutRows));
+        this.maskMemory = new MemoryQueue(Math.max(1 << 20, MASK_BYTES_PER_ROW * layoutRows));
+    }
+
+    /** The most survivors that can have cycle masks at once. */
+    public static long mostMaskedRows(long layoutRows) {
+        return MASK_BYTES_PER_ROW * layoutRows / BYTES_PER_MASKED_ROW;
+    }
+
+    /**
+     * Every member must be told to do this. If it fails on one, the others wait until they are told to release it.
+     *
+     * @param id positive, and never used again in this layout
+     */
+    public CompletableFuture<ReductionResult> reduce(long id, ReductionPlan plan) {
+        var reduction = new Reduction(id, plan);
+        reductions.put(id, reduction);
+        return reduction.start();
+    }
+
+    /** Stops a reduction if it still runs, and frees all that it holds. */
+    public void release(long id, Throwable cause) {
+        exchange.abandon(id, cause);
+        Reduction reduction = reductions.remove(id);
+        if (reduction != null) {
+            reduction.isReleased = true;
+            reduction.returnMemory();
+        }
+    }
+
+    /**
+     * An atom's survivors in one of this member's shards, in chunks and always in the same order.
+     *
+     * @param columns the table's columns that the chunks are to have
+     */
+    public Iterator<ColumnarRows> survivors(long id, int atom, int shard, int[] columns) {
+        Reduction reduction = find(id);
+        int copy = reduction.outcome.join().atoms().get(atom).copy();
+        int place = layout.assignment().place(shard);
+        var keyed = layout.shard(reduction.plan.atoms().get(atom).table(), copy, place);
+        int[] rows = reduction.survivors(place, new AtomCopy(atom, copy));
+        return IntStream.iterate(0, from -> from < rows.length, from -> from + CHUNK_ROWS)
+                .mapToObj(from ->
+                        withOwnHeaps(keyed.gather(columns, rows, from, Math.min(CHUNK_ROWS, rows.length - from))))
+                .iterator();
+    }
+
+    /** Completes when this member has ended the reduction, which may be a moment after another has. */
+    public CompletableFuture<ReductionResult> ended(long id) {
+        return find(id).outcome.copy();
+    }
+
+    private Reduction find(long id) {
+        Reduction reduction = reductions.get(id);
+        if (reduction == null) {
+            throw new NoSuchElementException("Reduction %d has been released".formatted(id));
+        }
+        return reduction;
+    }
+
+    private static ColumnarRows withOwnHeaps(ColumnarRows rows) {
+        int[] all = IntStream.range(0, rows.size()).toArray();
+        var columns = Stream.of(rows.columns())
+                .map(column -> column.heap() == null ? column : column.gather(all, all.length))
+                .toArray(WordColumn[]::new);
+        return new ColumnarRows(rows.size(), columns);
+    }
+
+    private final class Reduction {
+        final ReductionPlan plan;
+        final CompletableFuture<ReductionResult> outcome = new CompletableFuture<>();
+        volatile boolean isReleased;
+
+        private final long id;
+        private final PassPlanner planner;
+        private final PriorityThreadPool.Account threads = pool.newAccount();
+        private final ConcurrentLinkedQueue<MemoryQueue.Loan> loans = new ConcurrentLinkedQueue<>();
+        private final ShardReduction[] shards = new ShardReduction[layout.places()];
+
+        /** By place, once it has ended. */
+        private final List<Map<AtomCopy, byte[]>> survivors = Stream.<Map<AtomCopy, byte[]>>generate(
+                        ConcurrentHashMap::new)
+                .limit(shards.length)
+                .toList();
+
+        private MemoryQueue.Loan maskLoan;
+        private int passes;
+        private long filterBytes;
+        private long networkBytes;
+
+        Reduction(long id, ReductionPlan plan) {
+            this.id = id;
+            this.plan = plan;
+            this.planner = new PassPlanner(plan);
+        }
+
+        CompletableFuture<ReductionResult> start() {
+            CompletableFuture.completedFuture(null)
+                    .thenCompose(any -> plan.cover() == null
+                            ? CompletableFuture.completedFuture(null)
+                            : ended(plan.cover().reduction()).thenApply(result -> null))
+                    .thenCompose(any -> borrow(bitmapMemory, bitmapBytes()).granted())
+                    .thenCompose(any -> {
+                        open();
+                        return run(planner.first(), List.of(), List.of());
+                    })
+                    .whenComplete((result, failure) -> {
+                        Arrays.fill(shards, null);
+                        returnMemory();
+                        if (failure == null) {
+                            outcome.complete(result);
+                        } else {
+                            outcome.completeExceptionally(failure);
+                        }
+                    });
+            return outcome.copy();
+        }
+
+        /** No rows where the reduction kept none for this copy, since some atom had none. */
+        int[] survivors(int place, AtomCopy rows) {
+            return RowSetCodec.decode(survivors.get(place).getOrDefault(rows, new byte[0]));
+        }
+
+        void returnMemory() {
+            loans.forEach(MemoryQueue.Loan::close);
+        }
+
+        /** Two copies of each atom, and as much again for what a pass makes. */
+        private long bitmapBytes() {
+            return plan.atoms().stream().mapToLong(atom -> atom.tableRows() / 3).sum();
+        }
+
+        private MemoryQueue.Loan borrow(MemoryQueue memory, long bytes) {
+            var loan = (exchange.self() == 0 ? memory : new MemoryQueue(0)).borrow(bytes);
+            loans.add(loan);
+            if (isReleased) {
+                loan.close();
+            }
+            return loan;
+        }
+
+        private void open() {
+            var filters = plan.atoms().stream()
+                    .map(atom -> new RelationFilter(atom, predicates))
+                    .toList();
+            Reduction cover = plan.cover() == null ? null : find(plan.cover().reduction());
+            Arrays.setAll(
+                    shards,
+                    place -> new ShardReduction(
+                            plan, layout, place, filters, rows -> covered(cover, place, rows), this::stopIfReleased));
+        }
+
+        private int[] covered(Reduction cover, int place, AtomCopy rows) {
+            int atom = cover == null ? -1 : plan.cover().atoms()[rows.atom()];
+            if (atom < 0) {
+                return null;
+            }
+            var theirs = new AtomCopy(atom, rows.copy());
+            boolean isKnown =
+                    cover.planner.isEmpty() || cover.survivors.get(place).containsKey(theirs);
+            return isKnown ? cover.survivors(place, theirs) : null;
+        }
+
+        private CompletableFuture<ReductionResult> run(
+                List<ShardOperation> pass, List<ShardOperation> before, List<byte[]> messages) {
+            var step = new PeerExchange.Step(id, passes++);
+            var own = new PassCounts(plan.atoms().size());
+            return awaitMemory(pass)
+                    .thenCompose(any -> threads.forEach(shards.length, place -> {
+                        var sent = new PassCounts(0);
+                        shards[place].receive(before, messages);
+                        PassCounts counts = shards[place].run(pass, (message, member) -> {
+                            sent.filterBytes += message.length;
+                            sent.networkBytes += member == exchange.self() ? 0 : message.length;
+                            exchange.post(member, step, message);
+                        });
+                        counts.filterBytes = sent.filterBytes;
+                        counts.networkBytes = sent.networkBytes;
+                        synchronized (own) {
+                            own.add(counts);
+                        }
+                    }))
+                    .thenCompose(any -> exchange.finish(step, own.encode()))
+                    .thenCompose(delivery -> next(pass, delivery));
+        }
+
+        private CompletableFuture<Void> awaitMemory(List<ShardOperation> pass) {
+            if (!(pass.get(0) instanceof ShardOperation.AwaitMemory masks)) {
+                return CompletableFuture.completedFuture(null);
+            }
+            // Later seedings have fewer rows, so the first one's loan serves them too.
+            maskLoan = maskLoan != null ? maskLoan : borrow(maskMemory, masks.rows() * BYTES_PER_MASKED_ROW);
+            return maskLoan.granted();
+        }
+
+        private CompletableFuture<ReductionResult> next(List<ShardOperation> done, PeerExchange.Delivery delivery) {
+            var all = new PassCounts(plan.atoms().size());
+            for (byte[] counts : delivery.lasts()) {
+                all.addEncoded(counts);
+                networkBytes += (long) counts.length * (delivery.lasts().size() - 1);
+            }
+            filterBytes += all.filterBytes;
+            networkBytes += all.networkBytes;
+            List<ShardOperation> pass = planner.next(all);
+            return pass.isEmpty() ? keepSurvivors() : run(pass, done, delivery.parts());
+        }
+
+        private CompletableFuture<ReductionResult> keepSurvivors() {
+            ReductionResult result = planner.result(filterBytes, networkBytes);
+            boolean keepsAll = plan.limits().coversOthers();
+            return threads.forEach(
+                            planner.isEmpty() ? 0 : shards.length,
+                            place -> survivors
+                                    .get(place)
+                                    .putAll(shards[place].survivors(rows -> keepsAll
+                                            || rows.copy()
+                                                    == result.atoms()
+                                                            .get(rows.atom())
+                                                            .copy())))
+                    .thenApply(kept -> result);
+        }
+
+        private void stopIfReleased() {
+            if (isReleased) {
+                throw new CancellationException("The query has ended");
+            }
+        }
+    }
+}
