@@ -55,10 +55,7 @@ public record CodedFailure(ErrorCode code, String message) {
 
     /** Whether the same request may succeed later, or at another gateway. */
     public boolean passing() {
-        return exitCode() == 3
-                || code == ErrorCode.SLACK_EXHAUSTED
-                || code == ErrorCode.SHARED_JOIN_FAILED
-                || code == ErrorCode.WORKERS_LOST;
+        return exitCode() == 3 || code == ErrorCode.SLACK_EXHAUSTED || code == ErrorCode.WORKERS_LOST;
     }
 
     public CodedException exception() {

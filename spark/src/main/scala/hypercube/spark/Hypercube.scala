@@ -6,9 +6,8 @@ import java.util.function.{BooleanSupplier, Consumer}
 import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{QueryEstimate, QueryReport}
+import hypercube.spark.batch.JoinReducer
 import hypercube.spark.driver.DriverRuntime
-import hypercube.spark.family.Family
-import hypercube.spark.recognise.CubeJoin
 import hypercube.spark.scope.{QueryScopes, ScopeHandle}
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.{Dataset, SparkSession}
@@ -22,15 +21,13 @@ object Hypercube {
   }
 
   /**
-   * Says that the query's session will run it soon. With `spark.hypercube.share`, expected queries that differ only in
-   * their constants then share one round, where that pays.
+   * Says that the query's session will run it soon, as one of a batch. The first of them to run has their tables laid out
+   * by the keys that they join on, and each is then reduced over that layout.
    */
   def expect(query: Dataset[_]): Unit = {
     val session = query.queryExecution.sparkSession
-    if (HypercubeSettings.tuning(session.sessionState.conf).share) {
-      query.queryExecution.optimizedPlan.collectWithSubqueries { case cube: CubeJoin =>
-        Family.expect(session, cube.block)
-      }
+    if (HypercubeSettings.tuning(session.sessionState.conf).reduce) {
+      session.withActive(JoinReducer.expect(session, query.queryExecution.optimizedPlan))
     }
   }
 

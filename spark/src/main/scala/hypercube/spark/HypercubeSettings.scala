@@ -37,11 +37,13 @@ object HypercubeSettings {
     setting("bands", true, "Use bounds between tables, as on time or amount, as dimensions of the grid.")
   private val Prune =
     setting("prune", true, "Pass key filters along the join graph where they save more than they cost.")
+  private val Reduce = setting(
+    "reduce",
+    true,
+    "Lay a batch's tables out in the executors' memory, and thin each join's inputs by semi-joins over that layout.")
   private val Share =
-    setting(
-      "share",
-      false,
-      "Keep a table version's decoded columns on the executors, and let expected queries that are alike share a round.")
+    setting("share", false, "Let the similar queries of a batch start from one reduction that covers them all.")
+  private val Shards = setting("shards", 0, "The shards that a layout is cut into; 0 goes by the data and the cores.")
   private val CellMemory = setting(
     "cellMemory",
     0,
@@ -50,10 +52,10 @@ object HypercubeSettings {
     setting("blockRows", 65536, "The most rows in a block of the shuffle, and in a batch of the join.")
   private val Slices = setting("slices", 0, "The slices that each cell is cut into; 0 goes by the work.")
   private val Eager =
-    setting("eager", false, "For tests: fold, band, prune and split wherever possible, whatever it costs.")
+    setting("eager", false, "For tests: reduce, fold, band, prune and split wherever possible, whatever it costs.")
 
   def all(): java.util.List[HypercubeSetting] =
-    Seq(Enabled, Workers, Skew, Fold, Bands, Prune, Share, CellMemory, BlockRows, Slices, Eager).asJava
+    Seq(Enabled, Workers, Skew, Fold, Bands, Prune, Reduce, Share, Shards, CellMemory, BlockRows, Slices, Eager).asJava
 
   private[spark] def isEnabled(conf: SQLConf): Boolean = Enabled.isOn(conf)
 
@@ -61,7 +63,9 @@ object HypercubeSettings {
     Workers.count(conf, MaxWorkers).map(_.toInt),
     new OptimizerFeatures(Skew.isOn(conf), Fold.isOn(conf), Bands.isOn(conf), Eager.isOn(conf)),
     Prune.isOn(conf),
+    Reduce.isOn(conf),
     Share.isOn(conf),
+    Shards.count(conf, MaxWorkers).map(_.toInt),
     CellMemory.count(conf, Long.MaxValue),
     BlockRows.count(conf, TileBlockHeader.MAX_ROWS.toLong).fold(BlockRows.defaultValue.toInt)(_.toInt),
     Slices.count(conf, 256).map(_.toInt)

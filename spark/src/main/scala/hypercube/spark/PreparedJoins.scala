@@ -4,9 +4,9 @@ import java.util.concurrent.locks.ReentrantLock
 
 import scala.collection.mutable
 
+import hypercube.spark.batch.JoinReducer
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.driver.{JoinProgress, MultiwayJoinExecution}
-import hypercube.spark.family.Family
 import hypercube.spark.recognise.{CubeJoin, MultiJoin, Repeatability}
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import org.apache.spark.rdd.RDD
@@ -63,19 +63,22 @@ private object PreparedJoins {
   } yield synchronized(byQuery.getOrElseUpdate(query, new PreparedJoins(plan)))
 
   private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin): () => RDD[InternalRow] = {
-    val tuning = HypercubeSettings.tuning(session.sessionState.conf).copy(expectedRounds = Family.rounds(session))
+    val conf = HypercubeSettings.tuning(session.sessionState.conf).copy(isInBatch = JoinReducer.isInBatch(session))
     val listener = QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session)).listener
-    Family.output(session, scope, cube.block, cube.totals, tuning, listener).map(rows => () => rows).getOrElse {
-      val progress = new JoinProgress(cube.block.round)
-      try {
-        QueryScopes.of(session.sparkContext).attempt(scope) {
-          new MultiwayJoinExecution(session, _, cube.block, tuning, progress).prepare(cube.totals, listener)
+    val progress = new JoinProgress(cube.block.round)
+    try {
+      QueryScopes.of(session.sparkContext).attempt(scope) { part =>
+        JoinReducer.outcome(cube.block) match {
+          case Right(reduced) => reduced.prepare(session, part, conf, progress, cube.totals, listener)
+          case Left(reason) =>
+            reason.foreach(why => progress.addNote(s"The join reads its tables unreduced: $why."))
+            new MultiwayJoinExecution(session, part, cube.block, conf, progress).prepare(cube.totals, listener)
         }
-      } catch {
-        case InputEvaluationException() =>
-          listener.forget(progress)
-          () => cube.fallback(session).executedPlan.execute()
       }
+    } catch {
+      case InputEvaluationException() =>
+        listener.forget(progress)
+        () => cube.fallback(session).executedPlan.execute()
     }
   }
 }

@@ -11,20 +11,33 @@ import hypercube.spark.driver.{JoinProgress, QueryListener}
 import hypercube.spark.recognise.MultiJoin
 
 /** One query's progress and report. Any thread may read it, also after a failure and after closing. */
-final class QueryStats private[spark] (onEstimate: Consumer[QueryEstimate], onClose: () => Unit) extends AutoCloseable {
+final class QueryStats private[spark] (
+    onEstimate: Consumer[QueryEstimate],
+    onClose: () => Unit,
+    private[spark] val isAside: Boolean = false)
+    extends AutoCloseable {
   private var rounds = Vector.empty[JoinProgress]
   private val knownBlocks = mutable.WeakHashMap.empty[MultiJoin, Unit]
   private var plannedBlocks = 0
   private var fallbacks = Vector.empty[String]
   private val exchangeRows = mutable.Map.empty[Int, Long]
-  private var borrowed = Vector.empty[JoinProgress]
-  private var siftedRows = 0L
+  private var movedRows = 0L
+  private var layoutRows = 0L
+  private var sentBytes = 0L
+  private val exchangeBytes = mutable.Map.empty[Int, Long]
   private var furthest = 0.0
   private val waits = new AtomicInteger
 
   def report(): QueryReport = {
-    val (followed, lent, otherRows) = synchronized((rounds, borrowed, exchangeRows.values.sum + siftedRows))
-    new QueryReport(estimate, followed.flatMap(_.report).asJava, otherRows, lent.flatMap(_.report).map(_.rows).sum)
+    val (followed, otherRows, laidOut, bytes) = synchronized {
+      (rounds, exchangeRows.values.sum + movedRows, layoutRows, exchangeBytes.values.sum + sentBytes)
+    }
+    new QueryReport(
+      estimate,
+      followed.flatMap(_.report).asJava,
+      otherRows,
+      laidOut,
+      bytes + followed.map(_.networkBytes).sum)
   }
 
   /** Until it has, the phase and the progress say nothing. */
@@ -52,15 +65,7 @@ final class QueryStats private[spark] (onEstimate: Consumer[QueryEstimate], onCl
 
     override def announce(): Unit = onEstimate.accept(estimateSoFar)
 
-    override def borrow(round: JoinProgress): Unit = QueryStats.this.synchronized {
-      rounds :+= round
-      borrowed :+= round
-    }
-
-    override def forget(round: JoinProgress): Unit = QueryStats.this.synchronized {
-      rounds = rounds.diff(Seq(round))
-      borrowed = borrowed.diff(Seq(round))
-    }
+    override def forget(round: JoinProgress): Unit = QueryStats.this.synchronized { rounds = rounds.diff(Seq(round)) }
 
     override def heldBack(waiting: => Unit): Unit = {
       waits.incrementAndGet()
@@ -68,7 +73,12 @@ final class QueryStats private[spark] (onEstimate: Consumer[QueryEstimate], onCl
       finally waits.decrementAndGet()
     }
 
-    override def moved(otherRows: Long): Unit = QueryStats.this.synchronized(siftedRows += otherRows)
+    override def moved(otherRows: Long): Unit = QueryStats.this.synchronized(movedRows += otherRows)
+
+    override def sent(rowsOfLayout: Long, networkBytes: Long): Unit = QueryStats.this.synchronized {
+      layoutRows += rowsOfLayout
+      sentBytes += networkBytes
+    }
   }
 
   /** Adaptive execution plans a block again after each stage, and it counts once. */
@@ -78,7 +88,10 @@ final class QueryStats private[spark] (onEstimate: Consumer[QueryEstimate], onCl
 
   private[spark] def leftToSpark(join: String): Unit = synchronized { fallbacks = (fallbacks :+ join).distinct }
 
-  private[spark] def exchanged(exchange: Int, rows: Long): Unit = synchronized(exchangeRows(exchange) = rows)
+  private[spark] def exchanged(exchange: Int, rows: Long, networkBytes: Long): Unit = synchronized {
+    exchangeRows(exchange) = rows
+    exchangeBytes(exchange) = networkBytes
+  }
 
   private[spark] def hasJoin: Boolean = synchronized(rounds.nonEmpty || fallbacks.nonEmpty)
 

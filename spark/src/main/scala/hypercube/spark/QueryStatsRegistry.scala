@@ -10,7 +10,7 @@ import hypercube.core.report.QueryEstimate
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{SQLExecution, SparkPlan}
-import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, ShuffleQueryStageExec}
+import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, QueryStageExec, ShuffleQueryStageExec}
 import org.apache.spark.sql.hypercube.SparkSchedulerState
 
 /**
@@ -26,11 +26,14 @@ private object QueryStatsRegistry {
   /** Each session's last few, newest first, under their property or their execution. */
   private val recent = new WeakHashMap[SparkSession, List[(String, QueryStats)]]
 
-  def watch(session: SparkSession, onEstimate: Consumer[QueryEstimate]): QueryStats = {
+  def watch(session: SparkSession, onEstimate: Consumer[QueryEstimate], isAside: Boolean = false): QueryStats = {
     val context = session.sparkContext
     val (id, outer) = (UUID.randomUUID.toString, context.getLocalProperty(Property))
     val watch =
-      new QueryStats(onEstimate, () => if (open.remove(id).isDefined) context.setLocalProperty(Property, outer))
+      new QueryStats(
+        onEstimate,
+        () => if (open.remove(id).isDefined) context.setLocalProperty(Property, outer),
+        isAside)
     open(id) = watch
     context.setLocalProperty(Property, id)
     watch
@@ -48,9 +51,9 @@ private object QueryStatsRegistry {
 
   def latest(session: SparkSession): Option[QueryStats] = all(session).map(_._2).find(_.hasJoin)
 
-  /** Leaves no trace of whatever `work` plans. */
+  /** For `work` that plans a query and does not run it. It leaves no trace, and reduces nothing. */
   def aside[T](session: SparkSession)(work: => T): T = {
-    val hidden = watch(session, _ => ())
+    val hidden = watch(session, _ => (), isAside = true)
     try work
     finally {
       hidden.close()
@@ -71,15 +74,21 @@ private object QueryStatsRegistry {
   }
 }
 
-/** Counts the rows of Spark's own exchanges, as adaptive execution finishes each. */
+/** Counts the rows and bytes of Spark's own exchanges, as adaptive execution finishes each. */
 private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = {
+    def executors = new SparkSchedulerState(session.sparkContext).executors.size.max(1)
+    def rows(stage: QueryStageExec) = stage.getRuntimeStatistics.rowCount.fold(0L)(_.toLong)
     for (watch <- QueryStatsRegistry.current(session)) plan.foreach {
       case stage: ShuffleQueryStageExec =>
-        watch.exchanged(stage.shuffle.id, stage.getRuntimeStatistics.rowCount.fold(0L)(_.toLong))
+        val written = stage.mapStats.fold(0L)(_.bytesByPartitionId.sum)
+        watch.exchanged(stage.shuffle.id, rows(stage), written - written / executors)
       case stage: BroadcastQueryStageExec =>
-        val executors = new SparkSchedulerState(session.sparkContext).executors.size
-        watch.exchanged(stage.broadcast.id, executors * stage.getRuntimeStatistics.rowCount.fold(0L)(_.toLong))
+        val copies = if (session.sparkContext.isLocal) 0 else executors
+        watch.exchanged(
+          stage.broadcast.id,
+          executors * rows(stage),
+          copies * stage.getRuntimeStatistics.sizeInBytes.toLong)
       case _ =>
     }
     plan

@@ -23,7 +23,6 @@ class RetryPolicyTest {
         "CANCELLED, 1",
         "FAILED, 3",
         "SLACK_EXHAUSTED, 6",
-        "SHARED_JOIN_FAILED, 6",
         "WORKERS_LOST, 6",
         "DISK_FULL, 6"
     })

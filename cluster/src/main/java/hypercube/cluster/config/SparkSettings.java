@@ -60,6 +60,7 @@ public final class SparkSettings {
                 .set("spark.driver.port", spec.port(Port.DRIVER))
                 .set("spark.driver.blockManager.port", spec.port(Port.DRIVER_BLOCKS))
                 .set("spark.blockManager.port", spec.port(Port.EXECUTOR))
+                .set("spark.hypercube.peerPort", spec.port(Port.EXECUTOR_PEER))
                 .set("spark.ui.port", spec.port(Port.DRIVER_WEB))
                 // Machines differ, so each worker has the last word on its executor's heap, in a file of its own. An
                 // executor starts two folders below its worker's.

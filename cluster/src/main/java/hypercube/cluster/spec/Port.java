@@ -21,6 +21,7 @@ public enum Port {
     WORKER(7190),
     WORKER_WEB(7200),
     EXECUTOR(7210),
+    EXECUTOR_PEER(7250),
     DRIVER(7220),
     DRIVER_BLOCKS(7230),
     DRIVER_WEB(7240),

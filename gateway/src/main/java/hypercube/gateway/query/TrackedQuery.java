@@ -35,7 +35,7 @@ public final class TrackedQuery {
 
     private static final Duration ANNOUNCEMENT = Duration.ofSeconds(5);
     private static final QueryReport NO_JOIN =
-            new QueryReport(new QueryEstimate(List.of(), List.of(), List.of()), List.of(), 0, 0);
+            new QueryReport(new QueryEstimate(List.of(), List.of(), List.of()), List.of(), 0, 0, 0);
 
     private final QuerySubmission request;
     private final String session;

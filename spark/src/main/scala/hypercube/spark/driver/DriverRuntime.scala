@@ -1,7 +1,7 @@
 package hypercube.spark.driver
 
 import java.lang.ref.WeakReference
-import java.util.concurrent.ConcurrentHashMap
+import java.util.concurrent.{ConcurrentHashMap, TimeoutException}
 
 import scala.concurrent.{Await, Future}
 import scala.concurrent.duration._
@@ -9,14 +9,13 @@ import scala.jdk.CollectionConverters._
 import scala.util.Try
 import scala.util.control.NonFatal
 
-import hypercube.spark.executor.{DriverRequest, ExecutorCommand, FailureReply, MessageSerializer}
+import hypercube.spark.executor.{DriverRequest, ExecutorCommand, ExecutorRuntime, FailureReply, MessageSerializer}
 import org.apache.spark.{SparkContext, SparkEnv}
 import org.apache.spark.sql.hypercube.{FreeSpace, RpcEndpoints, SparkSchedulerState}
 
 /** The engine's state and services on a driver, which all of its queries share. */
 private[spark] final class DriverRuntime private (val context: SparkContext) {
   val scheduler = new SparkSchedulerState(context)
-  private[driver] val residents = new Residents(this)
 
   private[driver] val traffic = new Traffic
   private[driver] val procession = new Procession(scheduler)
@@ -24,11 +23,40 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   private[driver] val scratch = new ScratchBudget(() =>
     askAll(ExecutorCommand.MeasureDisk, 1.second).map(MessageSerializer.read[FreeSpace]))
 
-  private val handlers = new ConcurrentHashMap[Int, WeakReference[TaskRequestHandler]]().asScala
+  private val handlers = new ConcurrentHashMap[Int, WeakReference[RequestHandler]]().asScala
+  private val layoutBytes = new ConcurrentHashMap[Int, Map[String, Long]]().asScala
   private val rpc = new RpcEndpoints.Driver(SparkEnv.get, answer)
 
   /** The executors that accept commands, each with the bytes of memory that Spark manages there. */
   def executorMemory: Map[String, Long] = rpc.executors(scheduler.executors)
+
+  /** What the cells on each of those may hold, beside its layouts. */
+  def memoryForCells: Map[String, Long] = executorMemory.transform { (executor, bytes) =>
+    ExecutorRuntime.cellBytes(bytes - layoutBytes.values.flatMap(_.get(executor)).sum)
+  }
+
+  /** @param bytes by executor, or empty once the layout is gone */
+  def setLayoutBytes(layout: Int, bytes: Map[String, Long]): Unit =
+    layoutBytes.updateWith(layout)(_ => Some(bytes).filter(_.nonEmpty))
+
+  /**
+   * As [[executorMemory]], after a task has been sent to each executor that has yet to run one of ours. One that has no
+   * slot free for a while is left out.
+   */
+  def greetExecutors(): Map[String, Long] = {
+    val giveUp = DriverRuntime.LongestGreeting.fromNow
+    def strangers = scheduler.locations.collect { case (id, (_, place)) if !executorMemory.contains(id) => place }.toSeq
+    while (strangers.nonEmpty && giveUp.hasTimeLeft()) {
+      val greetings = context.makeRDD(strangers.map(place => place -> Seq(place)))
+      val job = context.submitJob(greetings, DriverRuntime.greet, greetings.partitions.indices, (_, _: Unit) => (), ())
+      try Await.ready(job, giveUp.timeLeft)
+      catch { case _: TimeoutException => }
+      finally job.cancel()
+    }
+    executorMemory
+  }
+
+  def isSlow(executor: String): Boolean = slowExecutors.has(executor)
 
   def ask(executor: String, command: ExecutorCommand): Future[Array[Byte]] =
     rpc.ask(executor, MessageSerializer.write(command))
@@ -54,8 +82,8 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
     tellAll(command).flatMap(reply => Try(Await.result(reply, deadline.timeLeft)).toOption)
   }
 
-  /** Routes a round's requests to the handler, for as long as anybody holds the round's output and so could run it. */
-  def open(round: Int, handler: TaskRequestHandler): Unit = {
+  /** Routes the requests that bear this number to the handler, for as long as anybody else holds it. */
+  def open(round: Int, handler: RequestHandler): Unit = {
     handlers.filterInPlace((_, known) => known.get != null)
     handlers(round) = new WeakReference(handler)
   }
@@ -70,6 +98,8 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
 }
 
 private[spark] object DriverRuntime {
+  private val LongestGreeting = 5.seconds
+  private val greet: Iterator[String] => Unit = _ => ExecutorRuntime.here
   private var current: Option[DriverRuntime] = None
 
   def of(context: SparkContext): DriverRuntime = synchronized {

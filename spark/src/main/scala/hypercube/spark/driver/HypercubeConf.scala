@@ -7,8 +7,10 @@ final case class HypercubeConf(
     workers: Option[Int],
     features: OptimizerFeatures,
     prune: Boolean,
+    reduce: Boolean,
     share: Boolean,
+    shards: Option[Int],
     cellBytes: Option[Long],
     blockRows: Int,
     slices: Option[Int],
-    expectedRounds: Option[Int] = None)
+    isInBatch: Boolean = false)

@@ -11,6 +11,7 @@ import scala.util.Try
 import hypercube.core.query.JoinQuery
 import hypercube.core.stats.{AtomSketch, InputScanner, KeyFilter, StatisticsRequest}
 import hypercube.core.tile.ColumnarRows
+import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.executor._
 import hypercube.spark.recognise.{FlattenedJoins, JoinSource, MultiJoin, Repeatability}
 import hypercube.spark.scope.{LeasedRdd, QueryScope, ScratchLease}
@@ -33,26 +34,29 @@ private final class InputPassRunner(
     lease: ScratchLease,
     round: Int,
     block: MultiJoin,
-    share: Boolean)
+    reduced: Map[Int, ReducedInput])
     extends InputScanner {
-  private final class OpenedSource(
-      val scan: RDD[ColumnarRows],
-      val caching: InputCaching,
-      val resident: Option[Resident]) {
+  private final class OpenedSource(val scan: RDD[ColumnarRows], val caching: InputCaching) {
 
     /** By split, the executor that has it in memory. */
-    val locations: concurrent.Map[Int, String] =
-      resident.fold(new ConcurrentHashMap[Int, String]().asScala)(_.locations)
+    val locations: concurrent.Map[Int, String] = new ConcurrentHashMap[Int, String]().asScala
   }
 
-  private val opened = block.sources.map(open)
+  private val opened = block.sources.zipWithIndex.map { case (source, index) =>
+    reduced.get(index) match {
+      case Some(ReducedInput.InLayout(rows, survivors, owners, _)) =>
+        val inLayout = new OpenedSource(rows, InputCaching.ForJoin(rows.id, Some(survivors)))
+        inLayout.locations ++= owners.indices.zip(owners)
+        inLayout
+      case Some(ReducedInput.Computed(plan)) => open(source.copy(plan = plan))
+      case None => open(source)
+    }
+  }
   private val sourceScans = block.sources.indices.map { source =>
     val first = opened.take(source).map(_.scan.getNumPartitions).sum
     SourceScan(block.sources(source).selection, opened(source).caching, first, opened(source).scan.getNumPartitions)
   }
-  private val settings = session.sessionState.conf.getAllConfs.filter { case (name, _) =>
-    session.conf.isModifiable(name)
-  }
+  private val settings = SessionSettings.of(session)
   private var keyFilters = Vector.empty[AppliedKeyFilter]
   private var received = 0L
 
@@ -112,11 +116,6 @@ private final class InputPassRunner(
       })(accept)
     }
     askHolders()
-    val residents = missing.toSeq.map(wanted.sourceOf).distinct.flatMap(opened(_).resident)
-    if (residents.nonEmpty) {
-      residents.foreach(_.settle())
-      askHolders()
-    }
     if (missing.nonEmpty) {
       // Replies are read on this thread, since the scheduler's has every other query to serve.
       runtime.context
@@ -137,7 +136,7 @@ private final class InputPassRunner(
 
   /** Frees the memory of what was scanned for this round alone. A lost map output is made from a new scan. */
   def release(): Unit = {
-    val cacheIds = opened.map(_.caching).collect { case InputCaching.ForJoin(cacheId) => cacheId }
+    val cacheIds = opened.map(_.caching).collect { case InputCaching.ForJoin(cacheId, _) => cacheId }
     if (cacheIds.nonEmpty) runtime.tellAll(ExecutorCommand.Evict(cacheIds))
   }
 
@@ -171,24 +170,18 @@ private final class InputPassRunner(
       new PreferredLocationsRdd(scan, splits.zip(others.map(Seq(_))).toMap)
     }
 
-  private def open(source: JoinSource): OpenedSource =
-    Option.when(share)(runtime.residents.of(session, source)).flatten match {
-      case Some(resident) =>
-        resident.settle()
-        val columns = source.scanned.map(column => resident.columns.indexOf(column.name))
-        new OpenedSource(resident.scan, InputCaching.Shared(resident.scan.id, columns, resident.rows), Some(resident))
-      case None =>
-        val scan = InputScans.rows(session, source.plan, source.scanned, source.hint)
-        if (Repeatability.isPlain(source.plan)) new OpenedSource(scan, InputCaching.ForJoin(scan.id), None)
-        else if (!Repeatability.isRepeatable(source.plan)) {
-          new OpenedSource(ReplicatedRdd.of(scan, scope.onDiscard)(_.size), InputCaching.BySpark, None)
-        } else {
-          // Computing another block's output again would shuffle that block's rows again.
-          if (FlattenedJoins.rounds(source.plan) > 0) scope.onDiscard(() => scan.unpersist())
-          else lease.onRelease(scan.unpersist())
-          new OpenedSource(scan.persist(StorageLevel.MEMORY_AND_DISK), InputCaching.BySpark, None)
-        }
+  private def open(source: JoinSource): OpenedSource = {
+    val scan = InputScans.rows(session, source.plan, source.scanned, source.hint)
+    if (Repeatability.isPlain(source.plan)) new OpenedSource(scan, InputCaching.ForJoin(scan.id, None))
+    else if (!Repeatability.isRepeatable(source.plan)) {
+      new OpenedSource(ReplicatedRdd.of(scan, scope.onDiscard)(_.size), InputCaching.BySpark)
+    } else {
+      // Computing another block's output again would shuffle that block's rows again.
+      if (FlattenedJoins.rounds(source.plan) > 0) scope.onDiscard(() => scan.unpersist())
+      else lease.onRelease(scan.unpersist())
+      new OpenedSource(scan.persist(StorageLevel.MEMORY_AND_DISK), InputCaching.BySpark)
     }
+  }
 }
 
 private object InputPassRunner {

@@ -7,7 +7,6 @@ import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.vectorized.ColumnarBatch
 
@@ -31,12 +30,6 @@ private[spark] object InputScans {
         }
       case _ => plan.execute().mapPartitions(ColumnPacker.ofRows(_, types))
     }
-  }
-
-  /** The rows that a table says it has. */
-  def statedRows(plan: LogicalPlan): Option[Long] = plan match {
-    case table: DataSourceV2Relation => Option(table.table.properties.get("hypercube.rows")).map(_.toLong)
-    case _ => None
   }
 
   private def columnarScan(plan: SparkPlan): Option[SparkPlan] = plan match {

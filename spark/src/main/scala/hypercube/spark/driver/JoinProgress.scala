@@ -5,7 +5,6 @@ import java.util.LinkedHashMap
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.{JoinEstimate, JoinReport}
-import hypercube.core.schedule.JoinStageScheduler
 
 /** The phase, estimate and timings of one join. It holds no object of Spark's, so a report can outlive the query. */
 final class JoinProgress(round: Int) {
@@ -13,10 +12,15 @@ final class JoinProgress(round: Int) {
   private var current = "survey"
   private var sinceNanos = System.nanoTime
   private var planned: Option[JoinEstimate] = None
-  private var joinScheduler: Option[JoinStageScheduler] = None
+  private var ledger: Option[JoinLedger] = None
+  private var reduction = (0L, 0)
+  private var remoteFraction = 0.0
   private var notes = Seq.empty[String]
 
-  def estimate: Option[JoinEstimate] = synchronized(planned.map(_.noting(notes.asJava)))
+  def estimate: Option[JoinEstimate] = synchronized(planned.map(_.after(reduction._1, reduction._2, notes.asJava)))
+
+  /** The tiles that went from one executor to another, if cells lie as evenly as their mappers. */
+  def networkBytes: Long = (report.fold(0L)(_.bytes) * synchronized(remoteFraction)).toLong
 
   def addNote(note: String): Unit = synchronized(notes :+= note)
 
@@ -28,20 +32,28 @@ final class JoinProgress(round: Int) {
   def fraction: Double = synchronized(current) match {
     case "survey" => 0
     case "plan" | "turn" | "map" => 0.3
-    case "join" => 0.5 + 0.5 * synchronized(joinScheduler).fold(1.0)(_.progress)
+    case "join" => 0.5 + 0.5 * synchronized(ledger).fold(1.0)(_.progress)
     case _ => 1
   }
 
   def report: Option[JoinReport] = {
-    val (estimate, scheduler, millis) = synchronized((planned, joinScheduler, new LinkedHashMap(phaseMillis)))
+    val (estimate, counted, millis) = synchronized((planned, ledger, new LinkedHashMap(phaseMillis)))
     estimate.map { block =>
       val none = java.util.List.of[java.lang.Long]()
-      scheduler.fold(new JoinReport(block.workers, round, 0, 0, none, none, millis, java.util.List.of()))(
+      counted.fold(new JoinReport(block.workers, round, 0, 0, none, none, millis, java.util.List.of()))(
         _.report(block.workers, round, millis))
     }
   }
 
-  private[driver] def enter(phase: String): Unit = synchronized {
+  private[spark] def reduced(filterBytes: Long, passes: Int, millis: Long, remarks: Seq[String]): Unit = synchronized {
+    reduction = (filterBytes, passes)
+    phaseMillis.put("reduce", millis)
+    notes ++= remarks
+  }
+
+  private[driver] def spreadOver(executors: Int): Unit = synchronized { remoteFraction = 1 - 1.0 / executors }
+
+  private[spark] def enter(phase: String): Unit = synchronized {
     val now = System.nanoTime
     phaseMillis.put(current, (now - sinceNanos) / 1000000)
     current = phase
@@ -51,8 +63,8 @@ final class JoinProgress(round: Int) {
   private[driver] def fetched(millis: Long): Unit =
     synchronized(phaseMillis.merge("fetch, summed over tasks", millis, (sum, more) => sum + more))
 
-  private[driver] def estimated(estimate: JoinEstimate, scheduler: Option[JoinStageScheduler]): Unit = synchronized {
+  private[spark] def estimated(estimate: JoinEstimate, counted: Option[JoinLedger]): Unit = synchronized {
     planned = Some(estimate)
-    joinScheduler = scheduler
+    ledger = counted
   }
 }

@@ -23,7 +23,7 @@ import org.apache.spark.sql.hypercube.ReplicatedRdd
  * and the estimate is exact.
  *
  * @param scope owns all that the round stores, so a round needs no cleaning up, however it ends
- * @param serves how many queries wait for its output
+ * @param reduced by source, what it reads instead of its table
  */
 private[spark] final class MultiwayJoinExecution(
     session: SparkSession,
@@ -31,7 +31,7 @@ private[spark] final class MultiwayJoinExecution(
     block: MultiJoin,
     conf: HypercubeConf,
     progress: JoinProgress,
-    serves: Int = 1) {
+    reduced: Map[Int, ReducedInput] = Map.empty) {
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val id = runtime.scheduler.newShuffleId()
   private val room = new Room(runtime, conf)
@@ -39,7 +39,7 @@ private[spark] final class MultiwayJoinExecution(
   private val lease = new ScratchLease
   scope.hold(lease)
 
-  private val inputs = new InputPassRunner(session, runtime, scope, lease, id, block, conf.share)
+  private val inputs = new InputPassRunner(session, runtime, scope, lease, id, block, reduced)
   lease.onRelease {
     inputs.release()
     runtime.askAll(ExecutorCommand.Drop(id), MultiwayJoinExecution.DropTimeout)
@@ -60,7 +60,7 @@ private[spark] final class MultiwayJoinExecution(
     statistics
   }
 
-  lazy val planned: PlannedJoin = PlannedJoin.of(block, statistics, room.capacity, conf)
+  lazy val planned: PlannedJoin = PlannedJoin.of(block, reduced, statistics, room.capacity, conf)
 
   /** Does all that comes before the shuffle, and writes nothing. */
   def dryRun(): JoinEstimate = {
@@ -108,11 +108,12 @@ private[spark] final class MultiwayJoinExecution(
 
   /** In a batch, a round waits for its turn, and is planned again if a machine has come or gone meanwhile. */
   private def inTurn(place: Procession#Place, listener: QueryListener): PlannedJoin =
-    planned.plan.filter(_ => conf.expectedRounds.isDefined).fold(planned) { plan =>
+    planned.plan.filter(_ => conf.isInBatch).fold(planned) { plan =>
       progress.enter("turn")
-      listener.heldBack(place.await(plan.workNanos, plan.grid.cells.size, serves))
+      listener.heldBack(place.await(plan.workNanos, plan.grid.cells.size))
       val capacity = room.capacity
-      if (capacity.machines == planned.capacity.machines) planned else PlannedJoin.of(block, statistics, capacity, conf)
+      if (capacity.machines == planned.capacity.machines) planned
+      else PlannedJoin.of(block, reduced, statistics, capacity, conf)
     }
 
   /** Runs the map stage, as a dry run if there is no ticket. Returns None if some atom has no rows. */
@@ -124,7 +125,8 @@ private[spark] final class MultiwayJoinExecution(
       val mapped = if (pass.dryRun) inputs.run(pass).get else write(pass, plan, planned.capacity)
       val joinScheduler = room.place(plan, mapped.totals, planned.capacity, () => ticket.exists(_.hasRunConcurrently))
       val estimate = planned.estimates.of(plan, mapped.totals, joinScheduler.cellRows, joinScheduler.estimatedRows)
-      progress.estimated(estimate, Some(joinScheduler))
+      progress.spreadOver(planned.capacity.machines)
+      progress.estimated(estimate, Some(JoinLedger.of(joinScheduler)))
       new Ready(plan, pass, mapped, joinScheduler)
     }
   }
@@ -152,7 +154,7 @@ private[spark] final class MultiwayJoinExecution(
 
   /** An executor with one core holds one cell at a time, so there the slots admit only what fits. */
   private def admit(ticket: Traffic#Ticket, work: Ready): Unit = if (room.capacity.cores > 1) {
-    val memories = runtime.executorMemory.values.map(ExecutorRuntime.cellBytes)
+    val memories = runtime.memoryForCells.values
     val cellBytes = math.min(work.plan.cellBytes, memories.maxOption.getOrElse(0L))
     val (cells, joinScheduler) = (work.plan.grid.cells.size, work.joinScheduler)
     ticket.admit(() => cellBytes * math.min(cells, joinScheduler.openPartitions), memories.sum)

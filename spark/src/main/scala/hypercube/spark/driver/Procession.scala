@@ -22,9 +22,9 @@ private final class Procession(scheduler: SparkSchedulerState) {
     private[Procession] var partitionCount = () => 0
     private[Procession] var isMapping = false
 
-    /** Returns when the round may map. A round that is quick for the queries that it serves does not wait. */
-    def await(workNanos: Double, cells: Int, queries: Int): Unit =
-      if (workNanos / queries / scheduler.slots > Procession.Quick.toNanos) {
+    /** Returns when the round may map. A round that is quick does not wait. */
+    def await(workNanos: Double, cells: Int): Unit =
+      if (workNanos / scheduler.slots > Procession.Quick.toNanos) {
         val wanted = math.min(scheduler.slots.toLong, cells.toLong * scheduler.slots / scheduler.executors.size.max(1))
         Procession.this.synchronized {
           cellNanos = workNanos / cells

@@ -3,11 +3,8 @@ package hypercube.spark.driver
 /** Is told of a query's rounds, estimates and waits as they happen. */
 trait QueryListener {
 
-  /** Charges the query for a round of its own. */
+  /** Charges the query for a round. */
   def follow(round: JoinProgress): Unit
-
-  /** Charges the query for a round that another has run. */
-  def borrow(round: JoinProgress): Unit
 
   /** Takes back a round that has moved no row for the query. */
   def forget(round: JoinProgress): Unit
@@ -20,4 +17,7 @@ trait QueryListener {
 
   /** Counts rows that moved outside the cube. */
   def moved(otherRows: Long): Unit
+
+  /** Counts the rows of a layout that was built for the query, and what it and the reduction sent between executors. */
+  def sent(rowsOfLayout: Long, networkBytes: Long): Unit
 }

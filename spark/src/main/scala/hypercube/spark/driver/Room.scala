@@ -6,7 +6,6 @@ import scala.jdk.OptionConverters._
 import hypercube.core.plan.{ClusterCapacity, GridPlan}
 import hypercube.core.schedule.{JoinStageScheduler, SchedulingOptions}
 import hypercube.core.shuffle.TileTotals
-import hypercube.spark.executor.ExecutorRuntime
 
 /** How much of the cluster a round may reckon with, and how finely its work is dealt out there. */
 private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
@@ -14,8 +13,7 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
     val machines = math.max(1, runtime.scheduler.executors.size)
     val cores = math.max(1, runtime.scheduler.slots / machines)
     val queries = crowd.max(1).min(Room.LargestCrowd)
-    val memory = ExecutorRuntime
-      .cellBytes(runtime.executorMemory.values.minOption.getOrElse(1L << 30)) / Seq(cores, queries, 2).min
+    val memory = runtime.memoryForCells.values.minOption.getOrElse(1L << 30) / Seq(cores, queries, 2).min
     new ClusterCapacity(conf.workers.toJavaPrimitive, machines, cores, conf.cellBytes.getOrElse(memory), queries)
   }
 
@@ -54,10 +52,7 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
   }
 
   /** For given workers, the plan does not depend on what else happens to be running. */
-  private def crowd: Int =
-    if (conf.workers.isDefined) 1
-    else if (conf.share) conf.expectedRounds.fold(Room.LargestCrowd)(_ / Room.RoundsPerRival)
-    else runtime.traffic.size
+  private def crowd: Int = if (conf.workers.isDefined) 1 else runtime.traffic.size
 }
 
 private object Room {
@@ -65,9 +60,6 @@ private object Room {
 
   /** Reckoning with a larger one only makes the last query run long. */
   private val LargestCrowd = 8
-
-  /** Of the rounds that a batch still expects, about one in this many runs beside any other. */
-  private val RoundsPerRival = 4
 
   private val SlicesPerPartition = 6
 

@@ -23,7 +23,8 @@ private final class TaskRequestHandler(
     mapped: MapPassResult,
     partitions: Array[Partition],
     scanTask: ScanTaskDescriptor,
-    onClaim: Long => Unit) {
+    onClaim: Long => Unit)
+    extends RequestHandler {
   private var outputs = mapped.outputs.sortBy(_.server.executor).toArray
   private var version = 0
   private val lost = new BitSet
@@ -42,7 +43,7 @@ private final class TaskRequestHandler(
    */
   @volatile private var exhaustion: Option[SchedulerReply.Exhausted] = None
 
-  def answer(request: DriverRequest): Any = request match {
+  override def answer(request: DriverRequest): Any = request match {
     case DriverRequest.NextSlice(attempt, stage, held, fetchMillis) =>
       exhaustion.getOrElse[SchedulerReply](joinScheduler.claim(attempt, held.map(Int.box).toSet.asJava)) match {
         case exhausted: SchedulerReply.Exhausted =>
@@ -63,6 +64,7 @@ private final class TaskRequestHandler(
       else refuse("Fetching damaged or broken-off blocks again would shuffle more than 1.5 times the estimate")
     case locate: DriverRequest.Locate => this.locate(locate)
     case DriverRequest.Remapped(again) => replace(again)
+    case other => throw new IllegalArgumentException(s"$other is not for a round")
   }
 
   /** The run has ended, and the executors have deleted their outputs. */

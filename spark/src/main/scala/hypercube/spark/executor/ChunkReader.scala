@@ -14,7 +14,11 @@ import org.apache.spark.sql.hypercube.SparkSchedulerState
 private final case class FilteredChunk(chunk: InputChunk, applied: Set[Int])
 
 /** Reads the chunks of a pass's splits for one thread, with the atoms' filters and all key filters so far applied. */
-private final class ChunkReader(scanTask: ScanTaskDescriptor, round: ExecutorJoinState, cache: SplitCache) {
+private final class ChunkReader(
+    scanTask: ScanTaskDescriptor,
+    round: ExecutorJoinState,
+    cache: SplitCache,
+    layouts: ExecutorLayouts) {
   private val task = Option(TaskContext.get())
   private val selectors = mutable.Map.empty[Int, SelectionEvaluator]
 
@@ -22,15 +26,10 @@ private final class ChunkReader(scanTask: ScanTaskDescriptor, round: ExecutorJoi
     val source = scanTask.sourceOf(split)
     val sourceScan = scanTask.sourceScans(source)
     sourceScan.caching match {
-      case InputCaching.ForJoin(cacheId) =>
-        cache.get[InputChunk](cacheId, split).map(_.iterator.map(again(source, _)))
-      case InputCaching.Shared(cacheId, columns, rows) =>
-        // Many queries read these, so a damaged copy is never used. The split is scanned again instead.
-        val own = split - sourceScan.firstSplit
-        cache
-          .get[ColumnarRows](cacheId, own)
-          .filter(_.map(_.size.toLong).sum == rows(own))
-          .map(_.iterator.flatMap(shared(source, columns)))
+      case InputCaching.ForJoin(cacheId, survivors) =>
+        cache.get[InputChunk](cacheId, split).map(_.iterator.map(again(source, _))).orElse {
+          survivors.flatMap(layouts.local(_, split - sourceScan.firstSplit)).map(scanned(split, _))
+        }
       case InputCaching.BySpark => None
     }
   }
@@ -39,35 +38,29 @@ private final class ChunkReader(scanTask: ScanTaskDescriptor, round: ExecutorJoi
     val source = scanTask.sourceOf(split)
     val sourceScan = scanTask.sourceScans(source)
     sourceScan.caching match {
-      case InputCaching.ForJoin(cacheId) =>
+      case InputCaching.ForJoin(cacheId, _) =>
         cache.through(cacheId, split, scan.flatMap(select(source, _)).map(_.combined)).map(once(source, _))
-      case InputCaching.Shared(cacheId, columns, _) =>
-        cache.through(cacheId, split - sourceScan.firstSplit, scan).flatMap(shared(source, columns))
       // These rows may come in another order next time, so they must not be combined.
-      case InputCaching.BySpark => scan.flatMap(rows => selected(source, rows, rows))
+      case InputCaching.BySpark => scan.flatMap(selected(source, _))
     }
   }
 
   def isKept(split: Int): Boolean = {
     val sourceScan = scanTask.sourceScans(scanTask.sourceOf(split))
     sourceScan.caching match {
-      case InputCaching.ForJoin(cacheId) => cache.has(cacheId, split)
-      case InputCaching.Shared(cacheId, _, _) => cache.has(cacheId, split - sourceScan.firstSplit)
+      case InputCaching.ForJoin(cacheId, _) => cache.has(cacheId, split)
       case InputCaching.BySpark => false
     }
   }
 
-  private def shared(source: Int, columns: Seq[Int])(rows: ColumnarRows): Iterator[InputChunk] =
-    selected(source, rows, new ColumnarRows(rows.size, columns.map(rows.columns()(_)).toArray))
-
   /** Rows that make several chunks are too large to remember. */
-  private def selected(source: Int, origin: ColumnarRows, rows: ColumnarRows): Iterator[InputChunk] =
-    recall(source, origin) match {
-      case Some(before) => Iterator(remember(source, origin, narrow(source, before)))
+  private def selected(source: Int, rows: ColumnarRows): Iterator[InputChunk] =
+    recall(source, rows) match {
+      case Some(before) => Iterator(remember(source, rows, narrow(source, before)))
       case None =>
         select(source, rows).map { chunk =>
           if (chunk.rows.size < rows.size) once(source, chunk)
-          else remember(source, origin, narrow(source, FilteredChunk(chunk, Set.empty)))
+          else remember(source, rows, narrow(source, FilteredChunk(chunk, Set.empty)))
         }
     }
 

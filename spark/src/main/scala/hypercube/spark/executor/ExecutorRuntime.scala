@@ -27,8 +27,6 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   private[executor] val waitingThreads =
     ExecutionContext.fromExecutorService(Executors.newCachedThreadPool(daemons("fetch")))
 
-  private val rpc = new RpcEndpoints.Executor(env, command => handle(MessageSerializer.read[ExecutorCommand](command)))
-
   private val managed = new MemoryBudget {
     override def tryReserve(bytes: Long): Boolean = storage.tryReserve(bytes)
     override def release(bytes: Long): Unit = storage.release(bytes)
@@ -39,17 +37,18 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
 
   private[executor] val buffers = new ShuffleBuffers(managed.capped(ExecutorStorage.poolBytes(env) / 8), cores)
 
+  private[executor] val layouts = new ExecutorLayouts(env, this, managed, daemons("layout"))
+
+  /** It takes commands as soon as it exists, so it comes last. */
+  private val rpc = new RpcEndpoints.Executor(env, command => handle(MessageSerializer.read[ExecutorCommand](command)))
+
   /** Runs a pass over one split, in a task that can scan it. */
   def run(scanTask: ScanTaskDescriptor, split: Int, scan: Iterator[ColumnarRows]): PassResult = {
-    val reader = new ChunkReader(scanTask, round(scanTask.round), cache)
+    val reader = new ChunkReader(scanTask, round(scanTask.round), cache, layouts)
     val chunks = reader.cached(split).getOrElse(reader.scanned(split, scan))
     val result = scanTask.pass.run(scanTask, round(scanTask.round), Iterator(split -> chunks))
     PassResult(env.executorId, Array(split), reader.isKept(split), Some(result))
   }
-
-  /** Keeps a split of a table for all queries, and returns this executor's name and the split's rows. */
-  def keep(cacheId: Int, split: Int, scan: Iterator[ColumnarRows]): (String, Long) =
-    (env.executorId, cache.through(cacheId, split, scan).map(_.size.toLong).sum)
 
   /**
    * A pass holds up its query on every machine, and a join only on this one. So while there are passes for every core,
@@ -81,6 +80,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     case ExecutorCommand.Drop(id) =>
       val dropped = rounds.remove(id)
       Future { dropped.foreach(_.drop()); Array.emptyByteArray }(waitingThreads)
+    case ExecutorCommand.ForLayout(generation, own) => layouts.handle(generation, own)
     case ExecutorCommand.MeasureDisk => Future(MessageSerializer.write(storage.freeSpace))(waitingThreads)
   }
 
@@ -94,11 +94,12 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
         Future
           .traverse(groups) { group =>
             ExecutorRuntime.alwaysCompleting {
-              val reader = new ChunkReader(scanTask, state, cache)
+              val reader = new ChunkReader(scanTask, state, cache, layouts)
               // Each split is looked up as its turn comes, since one that is in hand cannot be freed by eviction.
               val read = Array.newBuilder[Int]
               val found = group.iterator.flatMap(split => reader.cached(split).map(split -> _)).tapEach(read += _._1)
-              val result = scanTask.underSettings(Option.when(found.hasNext)(scanTask.pass.run(scanTask, state, found)))
+              val result =
+                scanTask.settings.applyTo(Option.when(found.hasNext)(scanTask.pass.run(scanTask, state, found)))
               (read.result(), result)
             }
           }
@@ -118,7 +119,10 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     thread
   }
 
-  private def close(): Unit = Seq(passThreads, waitingThreads).foreach(_.shutdownNow())
+  private def close(): Unit = {
+    layouts.close()
+    Seq(passThreads, waitingThreads).foreach(_.shutdownNow())
+  }
 }
 
 object ExecutorRuntime {

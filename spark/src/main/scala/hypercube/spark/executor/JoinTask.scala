@@ -10,7 +10,6 @@ import hypercube.core.query.JoinQuery
 import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.{FetchManifest, SliceRunner, TileBuffer, TileSchema}
 import hypercube.core.tile.ColumnarRows
-import hypercube.spark.codegen.{GeneratedCode, TupleRow}
 import hypercube.spark.recognise.{GroupedOutput, TupleExpressions}
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
@@ -53,7 +52,7 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
       runtime.serials.incrementAndGet())
 
   private lazy val join = new LocalJoin(descriptor.query, descriptor.order, this, descriptor.batchRows)
-  private lazy val output = OutputProjector(descriptor, join)
+  private lazy val output = OutputProjector(descriptor.tuples, descriptor.totals, descriptor.batchRows, join)
 
   private var group: Option[Int] = None
   private var slice: SliceRunner = _
@@ -73,11 +72,8 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
 
   override def next(): InternalRow = if (hasNext) rows.next() else throw new NoSuchElementException
 
-  override def condition(condition: Int, cursors: Array[AtomCursor]): BooleanSupplier = {
-    val tested = new TupleRow(descriptor.tuples.fields, cursors)
-    lazy val predicate = GeneratedCode.predicate(descriptor.tuples.conditions(condition))
-    () => { stopIfCancelled(); predicate.eval(tested) }
-  }
+  override def condition(condition: Int, cursors: Array[AtomCursor]): BooleanSupplier =
+    OutputProjector.condition(descriptor.tuples, condition, cursors, this)
 
   override def yieldToOthers(): Unit = runtime.yieldToPasses()
 
@@ -96,7 +92,7 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
         fetcher.get.await(task, remap)
         fetchMillis = (System.nanoTime - start) / 1000000
         slice = new SliceRunner(fetcher.get.buffer, work.slice, join, runtime.cores)
-        rows = output.rows(slice)
+        rows = output.rows(slice.next _)
       case pause: SchedulerReply.Wait =>
         Thread.sleep(pause.millis)
         nextSlice()
@@ -155,7 +151,7 @@ private object JoinTask {
    * each partition once, though it may recompute a lost output under a new stage. Any other program may read one
    * partition from several of its own, and each of those counts as a new reader.
    */
-  private def reader(task: TaskContext, own: Option[String]): Long = {
+  def reader(task: TaskContext, own: Option[String]): Long = {
     val execution = Option(task.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
     val partition = if (execution.isDefined && execution == own) 0 else task.partitionId()
     (execution.fold(-1L - task.stageId())(_.toLong) << 32) + partition

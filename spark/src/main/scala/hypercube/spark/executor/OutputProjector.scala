@@ -1,34 +1,48 @@
 package hypercube.spark.executor
 
+import java.util.function.BooleanSupplier
+
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.join.{LocalJoin, PartialAggregator}
-import hypercube.core.shuffle.SliceRunner
+import hypercube.core.join.{AtomCursor, LocalJoin, PartialAggregator}
 import hypercube.spark.codegen.{ColumnarRowView, GeneratedCode, TupleRow}
-import hypercube.spark.recognise.GroupedOutput
+import hypercube.spark.recognise.{GroupedOutput, TupleExpressions}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.BoundReference
 import org.apache.spark.sql.types.LongType
 
-/** Turns the tuples of one slice after another into the rows that Spark reads. */
+/** Turns the tuples of a join into the rows that Spark reads. */
 private sealed trait OutputProjector {
-  def rows(run: SliceRunner): Iterator[InternalRow]
+
+  /** @param advance moves the join to its next tuple, if it has one */
+  def rows(advance: () => Boolean): Iterator[InternalRow]
 }
 
 private object OutputProjector {
-  def apply(descriptor: JoinTaskDescriptor, join: LocalJoin): OutputProjector =
-    descriptor.totals.fold[OutputProjector](new Listed(descriptor, join))(new Combined(descriptor, join, _))
+  def apply(tuples: TupleExpressions, totals: Option[GroupedOutput], batchRows: Int, join: LocalJoin): OutputProjector =
+    totals.fold[OutputProjector](new Listed(tuples, join))(new Combined(tuples, batchRows, join, _))
 
-  private final class Listed(descriptor: JoinTaskDescriptor, join: LocalJoin) extends OutputProjector {
-    private val tuple = new TupleRow(descriptor.tuples.fields, join.cursors)
-    private val project = GeneratedCode.projection(descriptor.tuples.output)
+  /** The test of one of the join's conditions, for [[LocalJoin.Host.condition]]. */
+  def condition(
+      tuples: TupleExpressions,
+      index: Int,
+      cursors: Array[AtomCursor],
+      host: LocalJoin.Host): BooleanSupplier = {
+    val tested = new TupleRow(tuples.fields, cursors)
+    lazy val predicate = GeneratedCode.predicate(tuples.conditions(index))
+    () => { host.stopIfCancelled(); predicate.eval(tested) }
+  }
 
-    override def rows(run: SliceRunner): Iterator[InternalRow] = new Iterator[InternalRow] {
+  private final class Listed(tuples: TupleExpressions, join: LocalJoin) extends OutputProjector {
+    private val tuple = new TupleRow(tuples.fields, join.cursors)
+    private val project = GeneratedCode.projection(tuples.output)
+
+    override def rows(advance: () => Boolean): Iterator[InternalRow] = new Iterator[InternalRow] {
       private var row: InternalRow = _
       private var repeats = 0L
 
       override def hasNext: Boolean = {
-        if (repeats == 0 && run.next()) {
+        if (repeats == 0 && advance()) {
           row = project(tuple)
           repeats = join.count
         }
@@ -43,18 +57,18 @@ private object OutputProjector {
     }
   }
 
-  private final class Combined(descriptor: JoinTaskDescriptor, join: LocalJoin, totals: GroupedOutput)
+  private final class Combined(tuples: TupleExpressions, batchRows: Int, join: LocalJoin, totals: GroupedOutput)
       extends OutputProjector {
-    private val output = descriptor.tuples.output
-    private val fields = output.map(column => descriptor.tuples.fields(column.ordinal))
-    private val aggregator = new PartialAggregator(join, fields.asJava, totals.sums, descriptor.batchRows)
+    private val output = tuples.output
+    private val fields = output.map(column => tuples.fields(column.ordinal))
+    private val aggregator = new PartialAggregator(join, fields.asJava, totals.sums, batchRows)
     private val types = output.dropRight(totals.sums).map(_.dataType) ++ Seq.fill(totals.sums + 1)(LongType)
     private val project = GeneratedCode.projection(types.zipWithIndex.map { case (dataType, ordinal) =>
       BoundReference(ordinal, dataType, nullable = true)
     })
 
-    override def rows(run: SliceRunner): Iterator[InternalRow] =
-      Iterator.continually(aggregator.next(() => run.next())).takeWhile(_.size > 0).flatMap { groups =>
+    override def rows(advance: () => Boolean): Iterator[InternalRow] =
+      Iterator.continually(aggregator.next(() => advance())).takeWhile(_.size > 0).flatMap { groups =>
         val group = new ColumnarRowView(groups)
         Iterator.tabulate(groups.size)(row => project(group.at(row)))
       }

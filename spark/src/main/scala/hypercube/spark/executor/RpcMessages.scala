@@ -11,7 +11,7 @@ import org.apache.spark.sql.hypercube.ShuffleServer
 /** What a mapper wrote for some splits. A cell takes all of it or none. */
 final case class MapOutput(id: String, splits: Array[Int], server: ShuffleServer, segments: Array[Long], bytes: Long)
 
-/** What an executor asks of a round's driver. */
+/** What an executor asks of the driver. */
 sealed trait DriverRequest extends Serializable
 
 object DriverRequest {
@@ -33,6 +33,21 @@ object DriverRequest {
    */
   final case class Locate(task: Long, version: Int, lost: Map[String, String], wanted: BitSet) extends DriverRequest
   final case class Remapped(mapped: MapPassResult) extends DriverRequest
+
+  /** A member's exchange has failed. `cutOff` has the two ends of the link that did, if one did. */
+  final case class LayoutBroken(reason: String, cutOff: Seq[String]) extends DriverRequest
+
+  /** Answered with a [[SurvivorLocation]], or with None while the survivors are being computed again. */
+  final case class LocateSurvivors(atom: Int) extends DriverRequest
+  final case class SurvivorsUnreadable(survivors: SurvivorSet, executor: String, reason: String) extends DriverRequest
+
+  /** Survivors have come from other executors. `otherRows` are those among them that no estimate covers. */
+  final case class SurvivorsMoved(otherRows: Long, bytes: Long) extends DriverRequest
+
+  /** Asks leave to fetch an atom's rows for a single cell. A task and any task that redoes it are the same reader. */
+  final case class ChargeSurvivors(atom: Int, reader: Long) extends DriverRequest
+  final case class CellFetched(bytes: Long) extends DriverRequest
+  final case class CellFailed(reader: Long, cause: Array[Byte]) extends DriverRequest
 }
 
 /**
@@ -59,6 +74,8 @@ object ExecutorCommand {
 
   /** Stops the passes that were requested before it, and deletes the round's files. */
   final case class Drop(round: Int) extends ExecutorCommand
+
+  final case class ForLayout(generation: Int, command: LayoutCommand) extends ExecutorCommand
 
   /** Answered with the executor's free scratch space. */
   case object MeasureDisk extends ExecutorCommand

@@ -9,17 +9,18 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.util.toPrettySQL
 
 /** Reads flattened joins as atoms, variables, filters, conditions and bounds. */
-final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribute]) {
+final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribute], apart: Set[Int]) {
   private val atoms = joins.inputs.indices
   private val atomOf = atoms.flatMap(atom => joins.inputs(atom).output.map(_.exprId -> atom)).toMap
 
   private val written = joins.inputs.map(JoinInput.of)
-  private val sources = written
-    .foldLeft(Vector.empty[LogicalPlan]) { (bases, input) =>
-      if (bases.exists(input.reads)) bases else bases :+ input.base
-    }
-    .map(new SourceBuilder(_))
-  private val sourceOf = written.map(input => sources.indexWhere(source => input.reads(source.base)))
+  private val firstReaders = atoms.foldLeft(Vector.empty[Int]) { (firsts, atom) =>
+    val earlier =
+      firsts.distinct.find(first => !apart(atom) && !apart(first) && written(atom).reads(written(first).base))
+    firsts :+ earlier.getOrElse(atom)
+  }
+  private val sources = firstReaders.distinct.map(atom => new SourceBuilder(written(atom).base))
+  private val sourceOf = firstReaders.map(firstReaders.distinct.indexOf)
   private val inputs = atoms.map(atom => written(atom).rebased(source(atom).base))
 
   private val (spanning, local) = joins.conditions.partition(atomsOf(_).size > 1)
@@ -147,6 +148,10 @@ final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribu
 
 object MultiJoinBuilder {
 
-  /** @param output columns of the inputs */
-  def read(joins: FlattenedJoins, output: Seq[Attribute]): MultiJoin = new MultiJoinBuilder(joins, output).read()
+  /**
+   * @param output columns of the inputs
+   * @param apart the atoms that must each have a source of their own
+   */
+  def read(joins: FlattenedJoins, output: Seq[Attribute], apart: Set[Int] = Set.empty): MultiJoin =
+    new MultiJoinBuilder(joins, output, apart).read()
 }

@@ -6,7 +6,6 @@ public enum ErrorCode {
     FAILED(1),
     CANCELLED(1),
     SLACK_EXHAUSTED(1),
-    SHARED_JOIN_FAILED(1),
     WORKERS_LOST(1),
     CORRUPT_STORE(1),
     DAEMON_CRASHED(1),

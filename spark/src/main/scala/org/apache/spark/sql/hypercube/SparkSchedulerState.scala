@@ -65,9 +65,12 @@ final class SparkSchedulerState(context: SparkContext) {
     val alive = executors
     context.env.blockManager.master.getMemoryStatus.keys.collect {
       case id if alive(id.executorId) =>
-        id.executorId -> (id.host, ExecutorCacheTaskLocation(id.host, id.executorId).toString)
+        id.executorId -> (id.host, locationOf(id.host, id.executorId))
     }.toMap
   }
+
+  /** The preferred location that names an executor. */
+  def locationOf(host: String, executor: String): String = ExecutorCacheTaskLocation(host, executor).toString
 
   def preferredHosts(rdd: RDD[_], partition: Int): Seq[String] = context.getPreferredLocs(rdd, partition).map(_.host)
 

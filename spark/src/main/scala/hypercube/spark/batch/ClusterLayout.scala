@@ -1,0 +1,110 @@
+package hypercube.spark.batch
+
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap}
+
+import scala.annotation.tailrec
+import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
+import scala.util.{Failure, Success, Try}
+
+import hypercube.spark.codegen.SessionSettings
+import hypercube.spark.driver.DriverRuntime
+import hypercube.spark.recognise.PlanEquivalence
+import org.apache.spark.sql.catalyst.expressions.Expression
+import org.slf4j.LoggerFactory
+
+/**
+ * A layout as the driver keeps it: a definition, and whichever generation of it the executors hold now. One that is lost
+ * is built again when a query asks for it. Each generation has the same rows in the same shards.
+ */
+private final class ClusterLayout(runtime: DriverRuntime, val definition: LayoutDefinition) {
+  private var current: Option[CompletableFuture[LayoutGeneration]] = None
+  private var users = 0
+  private var isRetired = false
+  @volatile private var restsUntil = Deadline.now
+
+  /** Executors that could not reach each other, and until when they are left out. */
+  private val cutOff = new ConcurrentHashMap[String, Deadline]().asScala
+
+  private val predicateIds = new java.util.LinkedHashMap[Any, Long](16, 0.75f, true)
+  private var predicates = 0L
+
+  /** None unless it is built and whole. */
+  def ready: Option[LayoutGeneration] = synchronized(current).flatMap(built).filterNot(_.isLost)
+
+  /** Whether a query that can do without it may wait for it. After it could not be built, none does for a while. */
+  def isWorthAwaiting: Boolean = synchronized(!isRetired) && restsUntil.isOverdue()
+
+  /** Starts to build it if need be. It fails only after several tries. */
+  def generation(): CompletableFuture[LayoutGeneration] = synchronized {
+    if (current.forall(building => building.isDone && built(building).forall(_.isLost))) {
+      current = Some(CompletableFuture.supplyAsync(() => build(ClusterLayout.Tries), ClusterLayout.inBackground))
+    }
+    current.get.copy()
+  }
+
+  /** Keeps it from being dropped, even if it is retired, until the result is closed. */
+  def use(): AutoCloseable = {
+    synchronized(users += 1)
+    () => change(users -= 1)
+  }
+
+  /** Frees its memory once nobody uses it. */
+  def retire(): Unit = change { isRetired = true }
+
+  /** Equal for filters that pass the same rows, as long as they are in use. */
+  def predicateId(table: Int, condition: Expression, settings: SessionSettings): Long = predicateIds.synchronized {
+    if (predicateIds.size > ClusterLayout.RememberedPredicates) predicateIds.remove(predicateIds.keySet.iterator.next())
+    predicateIds.computeIfAbsent(
+      (table, PlanEquivalence.key(condition), condition.collect { case part => part.dataType }, settings),
+      _ => { predicates += 1; predicates })
+  }
+
+  private def change(update: => Unit): Unit = synchronized {
+    update
+    current.filter(_ => isRetired && users == 0).tapEach(_ => current = None)
+  }.foreach(_.thenAccept(_.lose("The layout has made room for another")))
+
+  private def built(building: CompletableFuture[LayoutGeneration]): Option[LayoutGeneration] =
+    Option.when(building.isDone && !building.isCompletedExceptionally)(building.join())
+
+  @tailrec private def build(tries: Int): LayoutGeneration = Try(buildOnce()) match {
+    case Success(generation) => generation
+    case Failure(cause) =>
+      ClusterLayout.log.warn(s"A layout could not be built: ${cause.getMessage}")
+      if (tries == 1 || runtime.context.isStopped) {
+        restsUntil = ClusterLayout.Rest.fromNow
+        throw new LayoutLostException(s"The layout could not be built: ${cause.getMessage}")
+      }
+      Thread.sleep(ClusterLayout.RetryPause.toMillis)
+      build(tries - 1)
+  }
+
+  private def buildOnce(): LayoutGeneration = {
+    val all = runtime.greetExecutors().keys.toSeq.sorted
+    val sound = all.filterNot(executor => cutOff.get(executor).exists(_.hasTimeLeft()) || runtime.isSlow(executor))
+    // A single member has no link that could fail.
+    val executors = (if (sound.nonEmpty) sound else all.take(1)).take(definition.spec.shards)
+    if (executors.isEmpty) throw new LayoutLostException("There is no executor")
+    val generation =
+      new LayoutGeneration(runtime, definition, executors, _.foreach(cutOff(_) = ClusterLayout.Rest.fromNow))
+    generation.build()
+    generation
+  }
+}
+
+private object ClusterLayout {
+  private val Tries = 4
+  private val RetryPause = 1.second
+  private val Rest = 1.minute
+  private val RememberedPredicates = 4096
+  private val log = LoggerFactory.getLogger(classOf[ClusterLayout])
+
+  /** The thread does not inherit the local properties of a query, whose end would cancel the layout's jobs. */
+  private val inBackground: java.util.concurrent.Executor = { work =>
+    val thread = new Thread(null, work, "hypercube-layout", 0, false)
+    thread.setDaemon(true)
+    thread.setContextClassLoader(Thread.currentThread.getContextClassLoader)
+    thread.start()
+  }
+}

@@ -1,0 +1,193 @@
+package hypercube.spark.batch
+
+import java.util.concurrent.{CompletableFuture, ExecutionException}
+
+import scala.annotation.tailrec
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.control.NonFatal
+
+import hypercube.core.reduce.{ReductionPlan, SemiJoinReducer}
+import hypercube.spark.codegen.SessionSettings
+import hypercube.spark.driver.{DriverRuntime, HypercubeConf, QueryListener}
+import hypercube.spark.recognise.{CubeJoin, MultiJoin, RowPath, TableJoinGraph, TableSnapshot}
+import hypercube.spark.scope.QueryScope
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
+import org.apache.spark.sql.classic.SparkSession
+
+/**
+ * Reduces one block while its query is being planned, since the rest of the plan depends on how few rows are left.
+ *
+ * Nothing depends on it. If there is no layout, if the layout is lost too often, or if a filter raises an error, the
+ * block reads its tables itself.
+ */
+private final class JoinReducer(
+    session: SparkSession,
+    scope: QueryScope,
+    conf: HypercubeConf,
+    listener: QueryListener) {
+  private val runtime = DriverRuntime.of(session.sparkContext)
+  private val cache = LayoutCache.of(session.sparkContext)
+  private val batch = cache.batchOf(session)
+
+  /** The reduced block, or a note on why it is not reduced if that may surprise. */
+  def reduce(cube: CubeJoin, above: Seq[Join]): Either[Option[String], ReducedJoin] = try {
+    for {
+      layout <- layoutFor(cube.block)
+      join <- JoinReducer.read(session, cube, above)(layout.definition.indexOf(_).isDefined).toRight(None)
+      reduced <- reduce(join, layout, JoinReducer.Tries)
+    } yield reduced
+  } catch {
+    case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
+  }
+
+  /** Only a query of a batch waits for a layout. */
+  private def layoutFor(block: MultiJoin): Either[Option[String], ClusterLayout] = batch match {
+    case Some(own) =>
+      var chosen: Either[String, ClusterLayout] = null
+      listener.heldBack { chosen = own.layout(choose) }
+      chosen.left.map(Some(_)).filterOrElse(_.isWorthAwaiting, Some("the batch's layout could not be kept"))
+    case None =>
+      cache
+        .readyFor(block.sources.flatMap(source => TableSnapshot.of(RowPath.of(source.plan).leaf)).toSet)
+        .toRight(None)
+  }
+
+  private def choose(joins: Seq[ExpectedJoin]): Either[String, ClusterLayout] =
+    try cache.layoutFor(session, joins, conf)
+    catch {
+      case NonFatal(failure) =>
+        scope.failIfStopped()
+        Left(s"the batch's tables could not be sampled: ${failure.getMessage.linesIterator.next()}")
+    }
+
+  @tailrec private def reduce(
+      join: ExpectedJoin,
+      layout: ClusterLayout,
+      tries: Int): Either[Option[String], ReducedJoin] = {
+    val outcome =
+      try {
+        val generation = if (batch.isDefined) Some(layout.generation().get()) else layout.ready
+        Some(generation.toRight(None).flatMap(reduceOn(join, layout, _)))
+      } catch {
+        case lost: ExecutionException if Reduction.isLoss(lost.getCause) && tries > 1 && layout.isWorthAwaiting => None
+      }
+    if (outcome.isDefined) outcome.get else reduce(join, layout, tries - 1)
+  }
+
+  private def reduceOn(join: ExpectedJoin, layout: ClusterLayout, generation: LayoutGeneration) = {
+    val built = SurvivorService.reportLayout(generation, listener).map { cost =>
+      f"The tables were laid out first, for this query and the next: ${cost.rows}%,d rows were moved in " +
+        f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."
+    }
+    val planner = new ReductionPlanner(join, layout, generation.tables, SessionSettings.of(session))
+    Either.cond(planner.hasLinks, (), None).flatMap { _ =>
+      val start = System.nanoTime
+      val reduction = new Reduction(layout, planner.plan(limits(layout)), None)
+      val run = await(reduction.on(generation), reduction)
+      listener.sent(0, run.result.networkBytes)
+      val (kept, filtered) = (run.result.rows, run.result.atoms.asScala.map(_.filteredRows).sum)
+      val note = f"Semi-joins over the layout leave $kept%,d of about ${filtered.max(kept)}%,d rows, " +
+        f"in ${run.result.passes} passes with ${run.result.filterBytes}%,d bytes of filters."
+      val reduced = new ReducedJoin(
+        runtime,
+        join.graph,
+        planner,
+        reduction,
+        run,
+        singleCellBytes,
+        (System.nanoTime - start) / 1000000,
+        built.toSeq :+ note)
+      scope.hold(reduced.lease)
+      // A grid that reads the tables can fold their uses together, and loses nothing with the layout.
+      val pays = reduced.isSingleCell || kept < JoinReducer.WorthReadingSurvivors * filtered || conf.features.eager
+      if (!pays) reduction.release()
+      Either.cond(pays, reduced, Some(f"semi-joins would leave $kept%,d of about ${filtered.max(kept)}%,d rows"))
+    }
+  }
+
+  private def await(run: CompletableFuture[ReductionRun], reduction: Reduction): ReductionRun =
+    try run.get()
+    catch {
+      case failure: Exception =>
+        reduction.release()
+        throw failure
+    }
+
+  private def limits(layout: ClusterLayout): ReductionPlan.Limits = {
+    val rows = if (conf.features.eager) 0 else layout.definition.rows
+    new ReductionPlan.Limits(
+      (rows * JoinReducer.EnoughFraction).toLong.min(JoinReducer.SingleCellBytes / 1000),
+      (rows * JoinReducer.MaskedFraction).toLong,
+      if (conf.features.eager) Long.MaxValue else SemiJoinReducer.mostMaskedRows(layout.definition.rows),
+      singleCellBytes / 100,
+      false
+    )
+  }
+
+  /** A setting that asks for a certain grid rules the single cell out. Every core may have such a cell at once. */
+  private def singleCellBytes: Long =
+    if (conf.workers.isDefined || conf.slices.isDefined) -1
+    else {
+      val memory = runtime.memoryForCells.values
+      val perCore = memory.minOption.getOrElse(0L) * memory.size / runtime.scheduler.slots
+      conf.cellBytes.getOrElse(perCore).min(JoinReducer.SingleCellBytes)
+    }
+}
+
+/** The reductions of the blocks that have been planned. */
+private[spark] object JoinReducer {
+  private val Tries = 4
+  private val EnoughFraction = 2e-4
+  private val MaskedFraction = 5e-3
+  private val WorthReadingSurvivors = 0.7
+
+  /** One thread joins this much in about a second. */
+  private val SingleCellBytes = 300L << 20
+
+  private val decided = mutable.WeakHashMap.empty[MultiJoin, Either[Option[String], ReducedJoin]]
+
+  /** Notes the query's joins as part of its session's batch. */
+  def expect(session: SparkSession, optimised: LogicalPlan): Unit = {
+    def visit(plan: LogicalPlan): Unit = RowPath.of(plan) match {
+      case RowPath(cube: CubeJoin, _, _, joins) =>
+        read(session, cube, joins.map(_._1))(_ => true).foreach(LayoutCache.of(session.sparkContext).expect(session, _))
+        (joins.map(_._1.right) ++ cube.block.sources.map(_.plan)).foreach(visit)
+      case path => (path.joins.map(_._1.right) ++ path.leaf.children).foreach(visit)
+    }
+    (optimised +: optimised.subqueriesAll).foreach(visit)
+  }
+
+  def isInBatch(session: SparkSession): Boolean = LayoutCache.of(session.sparkContext).batchOf(session).isDefined
+
+  /** Whether there is a layout to reduce over, or the session has a batch that will have one built. */
+  def mayReduce(session: SparkSession, conf: HypercubeConf): Boolean =
+    conf.reduce && (conf.workers.isEmpty || conf.features.eager) &&
+      (isInBatch(session) || !LayoutCache.of(session.sparkContext).isEmpty)
+
+  /**
+   * Reduces the block, unless it has been decided already.
+   *
+   * @param above the semi, anti and outer joins whose left side has a [[RowPath]] from the block
+   */
+  def reduce(
+      session: SparkSession,
+      scope: QueryScope,
+      conf: HypercubeConf,
+      listener: QueryListener,
+      cube: CubeJoin,
+      above: Seq[Join]): Unit = if (!synchronized(decided.contains(cube.block))) {
+    val outcome = new JoinReducer(session, scope, conf, listener).reduce(cube, above)
+    synchronized(decided.getOrElseUpdate(cube.block, outcome))
+  }
+
+  /** A block that has not been reduced by now never will be, since the plan above it relies on its partitions. */
+  def outcome(block: MultiJoin): Either[Option[String], ReducedJoin] =
+    synchronized(decided.getOrElseUpdate(block, Left(None)))
+
+  private def read(session: SparkSession, cube: CubeJoin, above: Seq[Join])(
+      isWanted: TableSnapshot => Boolean): Option[ExpectedJoin] =
+    TableJoinGraph.of(session, cube.block)(isWanted).map { graph =>
+      ExpectedJoin(graph, graph.innerLookups ++ above.flatMap(graph.lookupAbove(cube, _)))
+    }
+}

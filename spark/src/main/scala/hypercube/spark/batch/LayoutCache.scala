@@ -1,0 +1,95 @@
+package hypercube.spark.batch
+
+import java.util.WeakHashMap
+import java.util.concurrent.locks.ReentrantLock
+
+import hypercube.spark.driver.{DriverRuntime, HypercubeConf}
+import hypercube.spark.recognise.TableSnapshot
+import org.apache.spark.SparkContext
+import org.apache.spark.sql.classic.SparkSession
+
+/**
+ * The executors that a layout can reckon with.
+ *
+ * @param executorBytes the memory that Spark manages on the smallest
+ */
+private final case class ClusterSize(executors: Int, cores: Int, executorBytes: Long) {
+  def bytesPerCore: Long = executorBytes * executors / cores
+
+  /** What layouts may take, so that they would still fit without one executor. The rest is for cells and for Spark. */
+  def layoutBytes: Long = (0.55 * executorBytes * (if (executors > 2) executors - 1 else 1)).toLong
+}
+
+/** A driver's layouts, and the batches that want them. The layout that was wanted longest ago makes room for a new one. */
+private final class LayoutCache private (private val runtime: DriverRuntime) {
+  private val batches = new WeakHashMap[SparkSession, Batch]
+  private val designing = new ReentrantLock
+  @volatile private var layouts = List.empty[ClusterLayout]
+
+  def batchOf(session: SparkSession): Option[Batch] = batches.synchronized(Option(batches.get(session)))
+
+  def expect(session: SparkSession, join: ExpectedJoin): Unit =
+    batches.synchronized(batches.computeIfAbsent(session, _ => new Batch)).expect(join)
+
+  /** Of those that are built, the one that has most of these tables. */
+  def readyFor(tables: Set[TableSnapshot]): Option[ClusterLayout] = {
+    def held(layout: ClusterLayout) = tables.toSeq.flatMap(layout.definition.indexOf).size
+    layouts.filter(layout => layout.ready.isDefined && held(layout) > 0).maxByOption(held)
+  }
+
+  def isEmpty: Boolean = layouts.isEmpty
+
+  /** One that serves these joins, though it may have yet to be built; or why there can be none. */
+  def layoutFor(session: SparkSession, joins: Seq[ExpectedJoin], conf: HypercubeConf): Either[String, ClusterLayout] = {
+    val wanted = LayoutDesigner.copies(joins)
+    designing.lockInterruptibly()
+    try {
+      val cluster = clusterSize
+      val known = layouts.find { layout =>
+        wanted.forall(copies => layout.definition.tables.exists(_.copies.serves(copies))) &&
+        conf.shards.forall(_ == layout.definition.spec.shards)
+      }
+      val layout = known.toRight(()).left.flatMap(_ => design(session, wanted, cluster, conf))
+      layout.foreach(keep(_, cluster))
+      layout
+    } finally designing.unlock()
+  }
+
+  private def design(session: SparkSession, wanted: Seq[TableCopies], cluster: ClusterSize, conf: HypercubeConf) =
+    if (wanted.isEmpty) Left("no two tables of the batch are joined on plain columns")
+    else {
+      val definition = LayoutDesigner.define(session, wanted, cluster, conf)
+      Either.cond(
+        definition.bytes <= cluster.layoutBytes,
+        new ClusterLayout(runtime, definition),
+        f"a layout of the batch's tables would take ${definition.bytes}%,d bytes, and ${cluster.layoutBytes}%,d can be spared"
+      )
+    }
+
+  private def keep(newest: ClusterLayout, cluster: ClusterSize): Unit = {
+    val all = newest :: layouts.filter(_ ne newest)
+    val fitting = all.map(_.definition.bytes).scanLeft(0L)(_ + _).tail.count(_ <= cluster.layoutBytes)
+    val (kept, dropped) = all.splitAt(fitting.min(LayoutCache.MostLayouts).max(1))
+    layouts = kept
+    dropped.foreach(_.retire())
+  }
+
+  private def clusterSize: ClusterSize = {
+    val memory = runtime.greetExecutors()
+    val executors = memory.size.max(1)
+    ClusterSize(executors, runtime.scheduler.slots.max(executors), memory.values.minOption.getOrElse(1L << 30))
+  }
+}
+
+private object LayoutCache {
+
+  /** Two nights may overlap, each on its own version. */
+  private val MostLayouts = 2
+
+  private var current: Option[LayoutCache] = None
+
+  def of(context: SparkContext): LayoutCache = synchronized {
+    if (!current.exists(_.runtime.context eq context)) current = Some(new LayoutCache(DriverRuntime.of(context)))
+    current.get
+  }
+}

@@ -1,0 +1,52 @@
+package hypercube.spark.batch
+
+import hypercube.core.layout.{LayoutSpec, TableSample}
+import hypercube.core.tile.ColumnarRows
+import hypercube.spark.codegen.SessionSettings
+import hypercube.spark.recognise.{TableKey, TableRead, TableSnapshot}
+import org.apache.spark.rdd.RDD
+
+/**
+ * What a batch wants of one table in a layout.
+ *
+ * @param columns the table's columns that the copies have, in order
+ * @param keys one for each copy
+ * @param orderColumn the table's column by which each key's rows are sorted
+ */
+private final case class TableCopies(
+    table: TableSnapshot,
+    columns: Seq[Int],
+    keys: Seq[TableKey],
+    orderColumn: Option[Int]) {
+
+  /** The layout's number for one of the table's columns. */
+  def columnOf(ordinal: Int): Option[Int] = Some(columns.indexOf(ordinal)).filter(_ >= 0)
+
+  def copyBy(key: TableKey): Option[Int] = Some(keys.indexOf(key)).filter(_ >= 0)
+
+  def serves(read: TableRead): Boolean =
+    (read.columns ++ read.ranges.map(_.column) ++ read.predicates.flatMap(TableRead.columnsOf)).forall(columns.contains)
+
+  def serves(wanted: TableCopies): Boolean =
+    table == wanted.table && wanted.columns.forall(columns.contains) && wanted.keys.forall(keys.contains)
+}
+
+/** A table of a layout, with the scan that gives its rows in the same splits every time. */
+private final case class LaidOutTable(copies: TableCopies, scan: RDD[ColumnarRows], sample: TableSample) {
+  def rows: Long = copies.table.rows
+
+  def bytes: Long = (sample.packedRowBytes * rows * copies.keys.size).toLong
+}
+
+/** All that it takes to build a layout, as often as need be and on whichever executors there are. */
+private final case class LayoutDefinition(spec: LayoutSpec, tables: Seq[LaidOutTable], settings: SessionSettings) {
+  def rows: Long = tables.map(_.rows).sum
+
+  /** The rows that are moved to build it. */
+  def movedRows: Long = tables.map(table => table.rows * table.copies.keys.size).sum
+
+  /** A forecast of the memory that it takes. */
+  def bytes: Long = tables.map(_.bytes).sum
+
+  def indexOf(table: TableSnapshot): Option[Int] = Some(tables.indexWhere(_.copies.table == table)).filter(_ >= 0)
+}

@@ -1,0 +1,84 @@
+package hypercube.spark.batch
+
+import hypercube.core.tile.ColumnarRows
+import hypercube.spark.executor.{CellAccount, SingleCellJoin, SurvivorFetcher}
+import hypercube.spark.scope.{LeasedRdd, ScratchLease}
+import org.apache.spark.{OneToOneDependency, Partition, SparkContext, TaskContext}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+
+/** How the tasks of a [[SurvivorRdd]] take their rows. */
+private sealed trait SurvivorReading extends Serializable
+
+private object SurvivorReading {
+
+  /** A partition for each of some groups of shards, best read where they lie. */
+  case object InPlace extends SurvivorReading
+
+  /** One partition. Its rows are those of a cell, or else the right side of a semi, anti or outer join. */
+  final case class InOneTask(cell: Option[CellAccount]) extends SurvivorReading
+}
+
+/**
+ * One atom's survivors.
+ *
+ * @param handler the number under which the service answers tasks
+ * @param groups the shards of each partition, and where it had best be computed
+ * @param service lives as long as this does
+ */
+private final class SurvivorRdd(
+    owner: SparkContext,
+    handler: Int,
+    atom: Int,
+    columnCount: Int,
+    reading: SurvivorReading,
+    @transient private val groups: Seq[(Seq[Int], Option[String])],
+    @transient val service: SurvivorService,
+    @transient val lease: ScratchLease)
+    extends RDD[ColumnarRows](owner, Nil)
+    with LeasedRdd {
+
+  override protected def getPartitions: Array[Partition] =
+    groups.zipWithIndex.map { case ((shards, _), index) => SurvivorRdd.Shards(index, shards.toArray) }.toArray
+
+  override protected def getPreferredLocations(partition: Partition): Seq[String] = groups(partition.index)._2.toSeq
+
+  override def compute(partition: Partition, task: TaskContext): Iterator[ColumnarRows] = {
+    val shards = partition.asInstanceOf[SurvivorRdd.Shards].shards.toSeq
+    def fetcher = new SurvivorFetcher(handler, atom, columnCount, task)
+    reading match {
+      case SurvivorReading.InPlace => shards.iterator.flatMap(shard => fetcher.chunks(Seq(shard)))
+      case SurvivorReading.InOneTask(cell) => Iterator(fetcher.all(shards, cell)).filter(_.size > 0)
+    }
+  }
+}
+
+private object SurvivorRdd {
+  private final case class Shards(index: Int, shards: Array[Int]) extends Partition
+}
+
+/**
+ * The output of a join that is one cell.
+ *
+ * @param inputs by atom, each with one partition
+ * @param ledger lives as long as this does
+ */
+private final class SingleCellJoinRdd(
+    inputs: Seq[RDD[ColumnarRows]],
+    join: SingleCellJoin,
+    @transient val ledger: SingleCellLedger)
+    extends RDD[InternalRow](inputs.head.context, inputs.map(new OneToOneDependency(_))) {
+
+  override protected def getPartitions: Array[Partition] = Array(SingleCellJoinRdd.Cell(inputs.map(_.partitions.head)))
+
+  override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] = {
+    val partitions = partition.asInstanceOf[SingleCellJoinRdd.Cell].inputs
+    join.run(inputs.zip(partitions).map { case (input, own) => input.iterator(own, task) }, task)
+  }
+}
+
+private object SingleCellJoinRdd {
+  private final case class Cell(inputs: Seq[Partition]) extends Partition {
+    override def index: Int = 0
+  }
+}

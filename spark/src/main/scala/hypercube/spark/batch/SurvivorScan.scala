@@ -1,0 +1,65 @@
+package hypercube.spark.batch
+
+import hypercube.core.tile.ColumnarRows
+import hypercube.spark.codegen.{ColumnarRowView, GeneratedCode}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{Attribute, BoundReference, Expression}
+import org.apache.spark.sql.catalyst.optimizer.BuildRight
+import org.apache.spark.sql.catalyst.plans.JoinType
+import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, Statistics}
+import org.apache.spark.sql.catalyst.plans.logical.statsEstimation.EstimationUtils
+import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, SinglePartition}
+import org.apache.spark.sql.execution.{BinaryExecNode, LeafExecNode, SparkPlan}
+import org.apache.spark.sql.execution.joins.ShuffledHashJoinExec
+
+/** Stands for a scan of a table, and gives only the rows that a reduction has kept. */
+final case class SurvivorScan(output: Seq[Attribute], rows: RDD[ColumnarRows], count: Long, isOneTask: Boolean)
+    extends LeafNode {
+  override def computeStats(): Statistics = Statistics(EstimationUtils.getOutputSize(output, count.max(1)))
+
+  override protected def stringArgs: Iterator[Any] = Iterator(output, count)
+}
+
+final case class SurvivorScanExec(output: Seq[Attribute], @transient rows: RDD[ColumnarRows], isOneTask: Boolean)
+    extends LeafExecNode {
+  override def outputPartitioning: Partitioning = if (isOneTask) SinglePartition else super.outputPartitioning
+
+  override protected def stringArgs: Iterator[Any] = Iterator(output)
+
+  override protected def doExecute(): RDD[InternalRow] = {
+    val columns = output.zipWithIndex.map { case (column, at) => BoundReference(at, column.dataType, column.nullable) }
+    rows.mapPartitions { chunks =>
+      val project = GeneratedCode.projection(columns)
+      chunks.flatMap { chunk =>
+        val view = new ColumnarRowView(chunk)
+        Iterator.tabulate(chunk.size)(row => project(view.at(row)))
+      }
+    }
+  }
+}
+
+/**
+ * Spark's hash join over two inputs that each have one partition. Spark would shuffle them first, since it cannot tell
+ * how small they are.
+ */
+final case class SingleTaskJoinExec(
+    leftKeys: Seq[Expression],
+    rightKeys: Seq[Expression],
+    joinType: JoinType,
+    condition: Option[Expression],
+    left: SparkPlan,
+    right: SparkPlan)
+    extends BinaryExecNode {
+  @transient private lazy val join =
+    ShuffledHashJoinExec(leftKeys, rightKeys, joinType, BuildRight, condition, left, right)
+
+  override def output: Seq[Attribute] = join.output
+
+  override def outputPartitioning: Partitioning = SinglePartition
+
+  override protected def doExecute(): RDD[InternalRow] = join.execute()
+
+  override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): SparkPlan =
+    copy(left = newLeft, right = newRight)
+}

@@ -1,0 +1,95 @@
+package hypercube.spark.batch
+
+import java.util.concurrent.CompletableFuture
+
+import scala.util.{Failure, Success, Try}
+
+import hypercube.core.report.{JoinException, JoinReport}
+import hypercube.spark.driver.{QueryListener, RequestHandler}
+import hypercube.spark.executor._
+
+/**
+ * Tells tasks where a query's survivors are, and has them computed again if they are lost.
+ *
+ * @param first the run that the query was planned by
+ * @param columns by atom, those that are wanted
+ */
+private final class SurvivorService(reduction: Reduction, first: ReductionRun, columns: Seq[Array[Int]])
+    extends RequestHandler {
+  private var latest: Option[CompletableFuture[ReductionRun]] = Some(CompletableFuture.completedFuture(first))
+  private var losses = 0
+  private var listener: Option[QueryListener] = None
+  private var noted = Vector.empty[JoinReport.Event]
+
+  def events: Seq[JoinReport.Event] = synchronized(noted)
+
+  /** Rows that tasks fetch outside the estimate are counted for this listener. */
+  def reportTo(query: QueryListener): Unit = synchronized { listener = Some(query) }
+
+  def release(): Unit = {
+    synchronized {
+      latest = None
+      losses = 0
+    }
+    reduction.release()
+  }
+
+  /** Where the survivors were when the query was planned. */
+  def firstLocation(atom: Int): SurvivorLocation = locationIn(first, atom)
+
+  override def answer(request: DriverRequest): Any = request match {
+    case DriverRequest.LocateSurvivors(atom) => locate().map(locationIn(_, atom))
+    case DriverRequest.SurvivorsUnreadable(survivors, executor, reason) =>
+      for (run <- ended if run.generation.id == survivors.generation && run.id == survivors.reduction) {
+        run.generation.cutOff(reason, Seq(executor))
+      }
+    case DriverRequest.SurvivorsMoved(otherRows, bytes) =>
+      for (query <- synchronized(listener)) {
+        query.sent(0, bytes)
+        query.moved(otherRows)
+      }
+    case other => throw new IllegalArgumentException(s"$other is not about survivors")
+  }
+
+  private def ended: Option[ReductionRun] =
+    synchronized(latest).filter(run => run.isDone && !run.isCompletedExceptionally).map(_.join())
+
+  /** None while they are being computed again. */
+  private def locate(): Option[ReductionRun] = synchronized {
+    latest.filter(_.isDone).map(run => Try(run.join())) match {
+      case Some(Success(run)) if !run.generation.isLost => Some(checked(run))
+      case Some(Failure(cause)) if !Reduction.isLoss(cause) || losses >= SurvivorService.MostLosses =>
+        val reason = s"The query's rows were lost, and could not be found again: ${cause.getCause.getMessage}"
+        throw new JoinException(JoinException.Code.WORKERS_LOST, s"$reason. Run the query again.")
+      case None if latest.isDefined => None
+      case lost =>
+        if (lost.isDefined) {
+          losses += 1
+          noted :+= new JoinReport.Event(
+            System.currentTimeMillis,
+            "The layout was lost, and the query is reduced again")
+        }
+        latest = Some(reduction.run())
+        None
+    }
+  }
+
+  private def checked(run: ReductionRun): ReductionRun = {
+    if (run.result.atoms != first.result.atoms) {
+      throw new IllegalStateException("A reduction kept other rows when it was run again. Did a table change?")
+    }
+    if (run ne first) listener.foreach(SurvivorService.reportLayout(run.generation, _))
+    run
+  }
+
+  private def locationIn(run: ReductionRun, atom: Int) =
+    SurvivorLocation(SurvivorSet(run.generation.id, run.id, atom, columns(atom)), run.generation.members)
+}
+
+private object SurvivorService {
+  private val MostLosses = 8
+
+  /** The first query to use a generation accounts for it. */
+  def reportLayout(generation: LayoutGeneration, query: QueryListener): Option[LayoutCost] =
+    generation.takeCost().tapEach(cost => query.sent(cost.rows, cost.networkBytes)).headOption
+}

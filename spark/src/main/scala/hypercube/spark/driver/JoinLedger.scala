@@ -1,0 +1,22 @@
+package hypercube.spark.driver
+
+import hypercube.core.report.JoinReport
+import hypercube.core.schedule.JoinStageScheduler
+
+/** Counts the rows of a join as they move. */
+private[spark] trait JoinLedger {
+
+  /** From 0 to 1. */
+  def progress: Double
+
+  def report(workers: Int, round: Int, phaseMillis: java.util.Map[String, java.lang.Long]): JoinReport
+}
+
+private[spark] object JoinLedger {
+  def of(scheduler: JoinStageScheduler): JoinLedger = new JoinLedger {
+    override def progress: Double = scheduler.progress
+
+    override def report(workers: Int, round: Int, phaseMillis: java.util.Map[String, java.lang.Long]): JoinReport =
+      scheduler.report(workers, round, phaseMillis)
+  }
+}

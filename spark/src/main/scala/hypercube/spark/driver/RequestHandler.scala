@@ -1,0 +1,8 @@
+package hypercube.spark.driver
+
+import hypercube.spark.executor.DriverRequest
+
+/** Answers what executors ask about one round, reduction or layout. It must not wait, since few threads serve them all. */
+private[spark] trait RequestHandler {
+  def answer(request: DriverRequest): Any
+}

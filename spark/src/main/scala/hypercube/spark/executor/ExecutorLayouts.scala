@@ -1,0 +1,105 @@
+package hypercube.spark.executor
+
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, ThreadFactory}
+
+import scala.concurrent.{ExecutionContext, Future}
+import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
+import scala.util.{Success, Try}
+
+import hypercube.core.exchange.{ByteWriter, PriorityThreadPool}
+import hypercube.core.shuffle.MemoryBudget
+import hypercube.core.tile.{ColumnarRows, TileBlockWriter}
+import org.apache.commons.lang3.exception.ExceptionUtils
+import org.apache.spark.SparkEnv
+import org.apache.spark.sql.hypercube.{PeerAddress, PeerEndpoint}
+
+/**
+ * The layouts that this executor is a member of, and its connections to other executors. Each building of a layout, its
+ * generation, has a number, and every command and message names it.
+ */
+private final class ExecutorLayouts(
+    env: SparkEnv,
+    runtime: ExecutorRuntime,
+    memory: MemoryBudget,
+    threads: ThreadFactory) {
+  private val members = new ConcurrentHashMap[Int, LayoutMember]().asScala
+  private var endpoint: Option[PeerEndpoint] = None
+  private val pool = new PriorityThreadPool(runtime.cores, threads)
+
+  /** Commands take effect in the order in which they come. */
+  def handle(generation: Int, command: LayoutCommand): Future[Array[Byte]] =
+    Future
+      .fromTry(Try(start(generation, command)))
+      .flatten
+      .transform { outcome =>
+        Success(MessageSerializer.write(outcome.toEither.left.map { failure =>
+          LayoutFailure(ExceptionUtils.getRootCauseMessage(failure), members.get(generation).forall(isBroken))
+        }))
+      }(ExecutionContext.parasitic)
+
+  /** None unless the shard is here. */
+  def local(set: SurvivorSet, shard: Int): Option[Iterator[ColumnarRows]] =
+    members.get(set.generation).filter(_.holds(shard)).flatMap(member => Try(member.survivors(set, shard)).toOption)
+
+  /** The survivors in some of a member's shards, as blocks whose tile is their shard. */
+  def fetch(member: PeerAddress, set: SurvivorSet, shards: Array[Int]): CompletableFuture[Array[Byte]] =
+    if (member.executor == env.executorId) CompletableFuture.completedFuture(set).thenApply(pack(_, shards))
+    else peers.ask(member, set.generation, isRequest = true, MessageSerializer.write((set, shards)))
+
+  def close(): Unit = {
+    members.values.foreach(_.close())
+    synchronized(endpoint).foreach(_.close())
+    pool.close()
+  }
+
+  private def start(generation: Int, command: LayoutCommand): Future[Any] = command match {
+    case LayoutCommand.Listen =>
+      Future(if (env.executorId == "driver") PeerAddress(env.executorId, "", 0) else peers.address)(
+        runtime.waitingThreads)
+    case open: LayoutCommand.Open =>
+      val member = new LayoutMember(open, pool, memory, peers.ask(_, generation, isRequest = false, _))
+      members(generation) = member
+      member.exchange.broken.whenCompleteAsync(
+        (_, failure) => if (members.contains(generation)) reportBroken(generation, member, failure),
+        runtime.waitingThreads)
+      Future.unit
+    case build: LayoutCommand.Build => members(generation).build(build).asScala
+    case reduce: LayoutCommand.Reduce => members(generation).reduce(reduce).asScala
+    case release: LayoutCommand.Release => Future.successful(members(generation).announce(release))
+    case LayoutCommand.Close => Future.successful(members.remove(generation).foreach(_.close()))
+  }
+
+  private def isBroken(member: LayoutMember): Boolean = member.exchange.broken.isDone
+
+  /** If this does not get through, the driver has lost this executor, and so knows anyway. */
+  private def reportBroken(generation: Int, member: LayoutMember, failure: Throwable): Unit = Try {
+    val cutOff = member.unreachable.toSeq.flatMap(peer => Seq(env.executorId, peer.executor))
+    runtime.ask[Any](generation, DriverRequest.LayoutBroken(ExceptionUtils.getRootCauseMessage(failure), cutOff))
+  }
+
+  private def peers: PeerEndpoint = synchronized {
+    endpoint = endpoint.orElse(Some(new PeerEndpoint(env, answer)))
+    endpoint.get
+  }
+
+  private def answer(generation: Int, isRequest: Boolean, message: Array[Byte]): Future[Array[Byte]] =
+    if (isRequest) {
+      Future((pack _).tupled(MessageSerializer.read[(SurvivorSet, Array[Int])](message)))(runtime.waitingThreads)
+    } else {
+      Future.fromTry(Try {
+        val exchange = members(generation).exchange
+        // The rest of a message that fails here is lost, and those who wait for it must be told.
+        Try(exchange.receive(message)).failed.foreach(exchange.close)
+        Array.emptyByteArray
+      })
+    }
+
+  private def pack(set: SurvivorSet, shards: Array[Int]): Array[Byte] = {
+    val (writer, blocks, columns) = (new TileBlockWriter, new ByteWriter, set.columns.indices.toArray)
+    for (shard <- shards; rows <- members(set.generation).survivors(set, shard)) {
+      blocks.append(writer.write(shard, rows, columns, Array.range(0, rows.size), new Array(rows.size), 0, rows.size))
+    }
+    blocks.toArray
+  }
+}

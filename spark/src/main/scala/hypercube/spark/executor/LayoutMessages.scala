@@ -1,0 +1,55 @@
+package hypercube.spark.executor
+
+import hypercube.core.layout.{LayoutSpec, LocalLayout}
+import hypercube.core.reduce.ReductionPlan
+import hypercube.spark.codegen.SessionSettings
+import org.apache.spark.sql.catalyst.expressions.Expression
+import org.apache.spark.sql.hypercube.PeerAddress
+
+/** What the driver asks of a member of a layout. The answer is a `Right` with the result, or a `Left` with a [[LayoutFailure]]. */
+sealed trait LayoutCommand extends Serializable
+
+object LayoutCommand {
+
+  /** Answered with the executor's [[PeerAddress]]. */
+  case object Listen extends LayoutCommand
+
+  /** Makes the executor a member. Every member must have answered before any is told to build. */
+  final case class Open(self: Int, members: Seq[PeerAddress], reservedBytes: Long) extends LayoutCommand
+
+  /** Answered with a [[BuiltLayout]]. */
+  final case class Build(spec: LayoutSpec, tables: Seq[TableScan], layoutRows: Long, settings: SessionSettings)
+      extends LayoutCommand
+
+  /** Goes to one member, which tells the others. Answered with the reduction's result. */
+  final case class Reduce(id: Long, plan: ReductionPlan) extends LayoutCommand
+
+  /** Goes to the member that was told to reduce, which tells the others. */
+  final case class Release(id: Long, reason: String) extends LayoutCommand
+
+  case object Close extends LayoutCommand
+}
+
+/**
+ * One member's part in reading a table for a layout.
+ *
+ * @param rdd the serialised scan
+ * @param splits the member's, each with its serialised partition
+ * @param keys by copy
+ */
+final case class TableScan(rdd: Array[Byte], splits: Map[Int, Array[Byte]], keys: Seq[Expression])
+
+final case class BuiltLayout(tables: Seq[LocalLayout.TableSummary], bytes: Long, networkBytes: Long)
+
+/** @param isLayoutLost whether the layout has failed, and not just the command */
+final case class LayoutFailure(reason: String, isLayoutLost: Boolean)
+
+/**
+ * An atom's survivors, as one building of a layout has them.
+ *
+ * @param columns the layout's columns that are wanted
+ */
+final case class SurvivorSet(generation: Int, reduction: Long, atom: Int, columns: Array[Int])
+
+/** Which executors hold the survivors. They have the shards in turn. */
+final case class SurvivorLocation(survivors: SurvivorSet, members: Seq[PeerAddress])

@@ -1,0 +1,122 @@
+package hypercube.spark.executor
+
+import java.util.concurrent.{CompletableFuture, ExecutionException, TimeoutException, TimeUnit}
+
+import scala.annotation.tailrec
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+import scala.util.{Failure, Success, Try}
+
+import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
+import org.apache.commons.lang3.exception.ExceptionUtils
+import org.apache.spark.TaskContext
+import org.apache.spark.sql.hypercube.{PeerAddress, SparkSchedulerState}
+
+/**
+ * Where a single cell's rows are charged.
+ *
+ * @param execution the SQL query that began the join, if one did
+ */
+final case class CellAccount(ledger: Int, execution: Option[String])
+
+/**
+ * Brings a task one atom's survivors from some shards of a layout.
+ *
+ * If the layout is lost meanwhile, the task waits while the driver has it built and the query reduced again. That gives
+ * the same survivors in the same shards, so what has already arrived is kept.
+ *
+ * @param handler the driver's number for the reduction
+ */
+final class SurvivorFetcher(handler: Int, atom: Int, columnCount: Int, task: TaskContext) {
+  private val runtime = ExecutorRuntime.here
+  private val arrived = mutable.SortedMap.empty[Int, Seq[TileBlock]]
+  private var remote = Seq.empty[TileBlock]
+
+  /** A chunk for each block, as the shards' owners have them. */
+  def chunks(shards: Seq[Int]): Iterator[ColumnarRows] = {
+    fetch(shards)
+    reportRemote(areEstimated = false)
+    arrived.values.flatten.iterator.map(block => read(Seq(block)))
+  }
+
+  /** All in one chunk. If they are rows of a cell, they are charged before they move. */
+  def all(shards: Seq[Int], cell: Option[CellAccount]): ColumnarRows = {
+    for (CellAccount(ledger, execution) <- cell) {
+      val reader = JoinTask.reader(task, execution)
+      runtime.ask[Any](ledger, DriverRequest.ChargeSurvivors(atom, reader))
+      task.addTaskFailureListener { (_: TaskContext, cause: Throwable) =>
+        Try(runtime.ask[Any](ledger, DriverRequest.CellFailed(reader, MessageSerializer.write(cause))))
+        ()
+      }
+    }
+    fetch(shards)
+    val blocks = arrived.values.flatten.toSeq
+    cell.foreach(account => runtime.ask[Any](account.ledger, DriverRequest.CellFetched(bytesOf(blocks))))
+    reportRemote(areEstimated = cell.isDefined)
+    read(blocks)
+  }
+
+  private def read(blocks: Seq[TileBlock]) = TileBlockReader.read(blocks.asJava, Array.range(0, columnCount), 0)
+
+  private def bytesOf(blocks: Seq[TileBlock]): Long = blocks.map(_.header.length.toLong).sum
+
+  private def reportRemote(areEstimated: Boolean): Unit = if (remote.nonEmpty) {
+    val otherRows = if (areEstimated) 0 else remote.map(_.header.rows.toLong).sum
+    runtime.ask[Any](handler, DriverRequest.SurvivorsMoved(otherRows, bytesOf(remote)))
+  }
+
+  @tailrec private def fetch(shards: Seq[Int]): Unit = if (shards.nonEmpty) {
+    locate().fold(Thread.sleep(SurvivorFetcher.PollMillis))(fetchFrom(_, shards))
+    fetch(shards.filterNot(arrived.contains))
+  }
+
+  /** None while the survivors are being computed again. */
+  private def locate(): Option[SurvivorLocation] = {
+    SparkSchedulerState.stopIfKilled(task)
+    runtime.ask[Option[SurvivorLocation]](handler, DriverRequest.LocateSurvivors(atom))
+  }
+
+  /** The task's own executor comes last, since its shards are packed on this thread. */
+  private def fetchFrom(location: SurvivorLocation, shards: Seq[Int]): Unit = {
+    val requests = shards
+      .groupBy(shard => location.members(shard % location.members.size))
+      .toSeq
+      .sortBy { case (member, _) => isHere(member) }
+      .map { case (member, own) => (member, own, runtime.layouts.fetch(member, location.survivors, own.toArray)) }
+    for ((member, own, reply) <- requests; outcome <- await(reply, location)) {
+      outcome.map(SurvivorFetcher.blocksIn) match {
+        case Success(blocks) =>
+          val byShard = blocks.groupBy(_.header.tile)
+          arrived ++= own.map(shard => shard -> byShard.getOrElse(shard, Nil))
+          if (!isHere(member)) remote ++= blocks
+        case Failure(cause) =>
+          val reason = s"Executor ${member.executor} gave no survivors: ${ExceptionUtils.getRootCauseMessage(cause)}"
+          runtime.ask[Any](handler, DriverRequest.SurvivorsUnreadable(location.survivors, member.executor, reason))
+      }
+    }
+  }
+
+  /** None once the driver has given these survivors up, since a frozen executor sends no error. */
+  @tailrec private def await(
+      reply: CompletableFuture[Array[Byte]],
+      location: SurvivorLocation): Option[Try[Array[Byte]]] =
+    Try(reply.get(SurvivorFetcher.SilenceMillis, TimeUnit.MILLISECONDS)) match {
+      case Failure(_: TimeoutException) =>
+        if (locate().exists(_.survivors.generation == location.survivors.generation)) await(reply, location) else None
+      case Failure(failed: ExecutionException) => Some(Failure(failed.getCause))
+      case outcome => Some(outcome)
+    }
+
+  private def isHere(member: PeerAddress): Boolean = member.executor == runtime.files.here.executor
+}
+
+private object SurvivorFetcher {
+  private val PollMillis = 50L
+  private val SilenceMillis = 400L
+
+  private def blocksIn(bytes: Array[Byte]): Seq[TileBlock] = Seq.unfold(0) { offset =>
+    Option
+      .when(offset < bytes.length)(TileBlock.of(bytes, offset))
+      .map(block => block -> (offset + block.header.length))
+  }
+}

@@ -1,0 +1,37 @@
+package hypercube.spark.recognise
+
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation}
+
+/**
+ * A table that never changes, and so can be laid out. It says so by two properties: `hypercube.snapshot`, a text that
+ * only tables of the same rows have, and `hypercube.rows`. Its scans may skip rows and columns, but must leave all
+ * filters, limits and aggregates for Spark to apply.
+ */
+final case class TableSnapshot(id: String, rows: Long)(val relation: DataSourceV2Relation) {
+
+  /** The table's own columns, without any metadata columns. */
+  lazy val columns: Seq[Attribute] =
+    relation.table.columns.toSeq.flatMap(own => relation.output.find(_.name == own.name))
+
+  def name: String = relation.identifier.fold(relation.name)(_.name)
+
+  /** The place among [[columns]] of a column that a scan gives whole. */
+  def ordinalOf(column: Attribute): Option[Int] =
+    Some(columns.indexWhere(own => own.name == column.name && own.dataType == column.dataType)).filter(_ >= 0)
+}
+
+object TableSnapshot {
+  def of(plan: LogicalPlan): Option[TableSnapshot] = plan match {
+    case scan: DataSourceV2ScanRelation => of(scan.relation)
+    case relation: DataSourceV2Relation =>
+      val properties = relation.table.properties
+      for {
+        id <- Option(properties.get("hypercube.snapshot"))
+        rows <- Option(properties.get("hypercube.rows"))
+        table = TableSnapshot(id, rows.toLong)(relation) if table.columns.size == relation.table.columns.length
+      } yield table
+    case _ => None
+  }
+}

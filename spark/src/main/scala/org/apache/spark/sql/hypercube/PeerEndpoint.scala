@@ -1,0 +1,77 @@
+package org.apache.spark.sql.hypercube
+
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, TimeUnit}
+
+import scala.concurrent.{ExecutionContext, Future}
+import scala.concurrent.duration._
+
+import org.apache.spark.SparkEnv
+import org.apache.spark.internal.config.EXECUTOR_CORES
+import org.apache.spark.rpc._
+
+/** Where an executor takes messages from other executors. */
+final case class PeerAddress(executor: String, host: String, port: Int)
+
+/**
+ * Messages between executors. Spark's own endpoints on an executor accept no connections, so this opens one that does,
+ * under Spark's authentication and encryption.
+ *
+ * @param answer is called for one message after another, with the layout that it is for and whether it is a request
+ */
+final class PeerEndpoint(env: SparkEnv, answer: (Int, Boolean, Array[Byte]) => Future[Array[Byte]]) {
+  private val host = env.blockManager.blockManagerId.host
+  private val threads = math.min(4, env.conf.get(EXECUTOR_CORES) + 1)
+  private val rpc = RpcEnv.create(
+    PeerEndpoint.Name,
+    host,
+    host,
+    env.conf.getInt(PeerEndpoint.PortSetting, 0),
+    env.conf,
+    env.securityManager,
+    threads,
+    clientMode = false)
+
+  private val timeout = env.conf
+    .getTimeAsSeconds("spark.shuffle.io.connectionTimeout", env.conf.get("spark.network.timeout", "120s"))
+    .seconds
+
+  private val peers = new ConcurrentHashMap[PeerAddress, Future[RpcEndpointRef]]
+
+  val address: PeerAddress = PeerAddress(env.executorId, host, rpc.address.port)
+
+  rpc.setupEndpoint(
+    PeerEndpoint.Name,
+    new IsolatedThreadSafeRpcEndpoint {
+      override val rpcEnv: RpcEnv = rpc
+      override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
+        case (layout: Int, isRequest: Boolean, message: Array[Byte]) =>
+          answer(layout, isRequest, message).onComplete {
+            _.fold(failure => context.sendFailure(new IllegalStateException(failure.toString)), context.reply)
+          }(ExecutionContext.parasitic)
+      }
+    }
+  )
+
+  /** Never blocks. It fails if the peer has not answered within the time that Spark allows a silent shuffle connection. */
+  def ask(peer: PeerAddress, layout: Int, isRequest: Boolean, message: Array[Byte]): CompletableFuture[Array[Byte]] = {
+    val uri = RpcEndpointAddress(peer.host, peer.port, PeerEndpoint.Name).toString
+    val endpoint = peers.computeIfAbsent(peer, _ => rpc.asyncSetupEndpointRefByURI(uri))
+    val reply = new CompletableFuture[Array[Byte]]
+    endpoint
+      .flatMap(_.ask[Array[Byte]]((layout, isRequest, message), new RpcTimeout(timeout, PeerEndpoint.Name)))(
+        ExecutionContext.parasitic)
+      .onComplete(_.fold(reply.completeExceptionally, reply.complete))(ExecutionContext.parasitic)
+    reply.orTimeout(timeout.toMillis, TimeUnit.MILLISECONDS).whenComplete { (_, failure) =>
+      if (failure != null) peers.remove(peer, endpoint)
+    }
+  }
+
+  def close(): Unit = rpc.shutdown()
+}
+
+object PeerEndpoint {
+  private val Name = "hypercube-peer"
+
+  /** If the port is taken, the next ones are tried, as for Spark's own. */
+  val PortSetting = "spark.hypercube.peerPort"
+}
