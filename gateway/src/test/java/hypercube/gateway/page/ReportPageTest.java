@@ -135,6 +135,6 @@ class ReportPageTest {
                 rows.stream().map(each -> each / 50 + random.nextInt(400)).toList(),
                 Map.of("survey", 900L, "plan", 40L, "shuffle", 2000L, "join", 4000L),
                 number == 7 ? List.of(lost) : List.of());
-        return new QueryReport(new QueryEstimate(List.of(estimate), List.of(), List.of()), List.of(ledger), 0, 0);
+        return new QueryReport(new QueryEstimate(List.of(estimate), List.of(), List.of()), List.of(ledger), 0, 0, 0);
     }
 }

@@ -80,7 +80,8 @@ final class TableJoinGraph private (val block: MultiJoin, val atoms: Map[Int, Ta
     val untested = selection.filters(atom).residual.toSeq.flatMap(FlattenedJoins.conjuncts).filterNot { test =>
       TableRead.rebound(test, ordinalOf(atom, _)).exists(read.predicates.contains)
     }
-    val tested = (test: Expression) => paths(atom).filters.contains(test) && TableRead.isBuiltIn(test)
+    val tested =
+      (test: Expression) => paths(atom).filters.exists(PlanEquivalence.holds(_, test)) && TableRead.isBuiltIn(test)
     val computedBySpark = between.toSeq.flatMap(_.flatMap(_.expressions)).flatMap(FlattenedJoins.conjuncts)
     (untested ++ selection.columns.flatMap(column => TableJoinGraph.partsOf(column.value)) ++
       computedBySpark.filterNot(tested)).forall(FlattenedJoins.cannotFail)

@@ -73,7 +73,7 @@ public final class Snapshots implements TableProvider {
 
         @Override
         public Map<String, String> properties() {
-            return Map.of(NAME, name);
+            return Map.of(NAME, name, "hypercube.rows", String.valueOf(rows.size()));
         }
 
         @Override
