@@ -6,7 +6,7 @@ import scala.jdk.CollectionConverters._
 import hypercube.core.report.{JoinEstimate, QueryEstimate}
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.driver.{JoinProgress, MultiwayJoinExecution}
-import hypercube.spark.recognise.{CubeJoin, Materialized, MultiJoin, Repeatability, SharedSubplan}
+import hypercube.spark.recognise.{CubeJoin, FallbackPolicy, Materialized, MultiJoin, Repeatability, SharedSubplan}
 import hypercube.spark.rules.RecogniseMultiJoins
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.{Row, SparkSession, classic}
@@ -62,7 +62,10 @@ private object ExplainCube extends SparkStrategy {
           leftOut += s"the join of $block, since an input shuffles or is not deterministic, and must be computed first"
         } else {
           try blocks += dryRun(session, block)
-          catch { case InputEvaluationException() => visit(cube.fallback(session).optimizedPlan) }
+          catch {
+            case InputEvaluationException() =>
+              visit(cube.fallback(session, FallbackPolicy.leavingLastJoin).optimizedPlan)
+          }
         }
       case Materialized(_, shared) => if (visited.add(shared)) visit(shared.optimised)
       case InMemoryRelation(_, cache, _) if !cache.isCachedColumnBuffersLoaded && hasJoin(cache.logicalPlan) =>

@@ -66,8 +66,10 @@ private object PreparedJoins {
     val conf = HypercubeSettings.tuning(session.sessionState.conf).copy(isInBatch = JoinReducer.isInBatch(session))
     val listener = QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session)).listener
     val progress = new JoinProgress(cube.block.round)
+    val fallback = new InputErrorFallback(scope)
     try {
       QueryScopes.of(session.sparkContext).attempt(scope) { part =>
+        fallback.cover(part)
         JoinReducer.outcome(cube.block) match {
           case Right(reduced) => reduced.prepare(session, part, conf, progress, cube.totals, listener)
           case Left(reason) =>
@@ -76,9 +78,10 @@ private object PreparedJoins {
         }
       }
     } catch {
-      case InputEvaluationException() =>
+      case error @ InputEvaluationException() =>
         listener.forget(progress)
-        () => cube.fallback(session).executedPlan.execute()
+        val leaveToSpark = fallback.after(error)
+        () => cube.fallback(session, leaveToSpark).executedPlan.execute()
     }
   }
 }

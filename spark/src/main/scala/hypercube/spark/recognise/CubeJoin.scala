@@ -1,8 +1,8 @@
 package hypercube.spark.recognise
 
-import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute}
 import org.apache.spark.sql.catalyst.plans.QueryPlan
-import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
+import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Project, Statistics}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.QueryExecution
 import org.apache.spark.sql.hypercube.PlanInternals
@@ -21,13 +21,17 @@ final case class CubeJoin(output: Seq[Attribute], block: MultiJoin, totals: Opti
    * What runs instead if a key or a filter raises an error on some row of an input. Spark has inferred its filters
    * once, and a second time might push one on that very key down to the row.
    */
-  def fallback(session: SparkSession): QueryExecution = {
+  def fallback(session: SparkSession, leaveToSpark: LogicalPlan => LogicalPlan): QueryExecution = {
     val settings = session.sessionState.conf.clone()
     settings.setConf(SQLConf.CONSTRAINT_PROPAGATION_ENABLED, false)
-    val execution = PlanInternals.resume(session, FallbackPolicy.afterInputError(written))
+    val execution = PlanInternals.resume(session, leaveToSpark(written))
     SQLConf.withExistingConf(settings)(execution.assertOptimized())
     execution
   }
+
+  /** Spark's own joins, under this block's column ids. */
+  def asWritten: LogicalPlan =
+    Project(written.output.zip(output).map { case (value, as) => Alias(value, as.name)(as.exprId) }, written)
 
   override def innerChildren: Seq[QueryPlan[_]] = block.sources.map(_.plan)
 

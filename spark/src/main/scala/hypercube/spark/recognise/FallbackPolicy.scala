@@ -4,6 +4,7 @@ import hypercube.core.query.JoinQuery
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.{ExistenceJoin, InnerLike}
 import org.apache.spark.sql.catalyst.plans.logical.{HintInfo, Join, JoinHint, LogicalPlan}
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag
 import org.apache.spark.sql.hypercube.PlanInternals
 
 /** Decides which joins are left to Spark, and says why. */
@@ -11,21 +12,26 @@ object FallbackPolicy {
   private val TooMany = s"one round joins at most ${JoinQuery.MAX_ATOMS} tables"
   private val Dependent = "an input depends on the rest of the query, as in a correlated subquery or a recursion"
 
-  // Hints that ask for nothing. Spark's optimiser keeps a hint on its join, so they serve as marks.
+  /** A hint that asks for nothing. Spark's optimiser keeps a hint on its join, so it serves as a mark. */
   private val FailedEarly = JoinHint(Some(HintInfo()), None)
-  private val NamesItsFile = JoinHint(None, Some(HintInfo()))
+
+  private val NamesItsFile = TreeNodeTag[Unit]("hypercube.namesItsFile")
 
   /** The same joins, of which Spark is to do the last. Each of that one's sides is a block of its own. */
-  def afterInputError(plan: LogicalPlan): LogicalPlan = plan match {
+  def leavingLastJoin(plan: LogicalPlan): LogicalPlan = plan match {
     case join: Join => join.copy(hint = FailedEarly)
-    case _ => plan.mapChildren(afterInputError)
+    case _ => plan.mapChildren(leavingLastJoin)
   }
 
+  /** The same joins, of which Spark is to do all, and those in their inputs too. */
+  def leavingEveryJoin(plan: LogicalPlan): LogicalPlan =
+    plan.transformUp { case join: Join if ofJoin(join).isEmpty => join.copy(hint = FailedEarly) }
+
   /** Leaves to Spark the joins below `input_file_name()` and its like, which ask the task what it is scanning. */
-  def belowFileReaders(plan: LogicalPlan): LogicalPlan = plan.transformDown {
-    case reader if reader.expressions.exists(_.exists(asksForItsFile)) =>
-      reader.transformDown { case join: Join if ofJoin(join).isEmpty => join.copy(hint = NamesItsFile) }
-  }
+  def tagJoinsBelowFileReaders(plan: LogicalPlan): Unit = for {
+    reader <- plan.collect { case node => node } if reader.expressions.exists(_.exists(asksForItsFile))
+    join <- reader.collect { case join: Join if ofJoin(join).isEmpty => join }
+  } join.setTagValue(NamesItsFile, ())
 
   /** Why a join that Spark is about to plan is not in a round. The joins below it may have become blocks. */
   def reason(join: Join): String = ofJoin(join).getOrElse {
@@ -43,7 +49,8 @@ object FallbackPolicy {
   private[recognise] def ofJoin(join: Join): Option[String] = PartialFunction.condOpt(join.hint) {
     case _ if !join.joinType.isInstanceOf[InnerLike] => "only inner joins run in the cube"
     case FailedEarly => "a key or a filter raised an error on a row that an earlier join may remove"
-    case NamesItsFile => "the query asks which file a row came from, and a cell does not know"
+    case _ if join.getTagValue(NamesItsFile).nonEmpty =>
+      "the query asks which file a row came from, and a cell does not know"
     case JoinHint(left, right) if (left ++ right).exists(_.strategy.nonEmpty) => "a hint asks for one of Spark's joins"
     case _ if join.isStreaming => "it joins a stream"
   }

@@ -25,12 +25,19 @@ private[spark] object RecogniseMultiJoins extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!appliesTo(plan)) plan
     else {
-      val ready =
-        FlattenedJoins.withKeysComputedBelow(
-          FallbackPolicy.belowFileReaders(plan.transformAllExpressions(readersOfSharedCtes)))
-      ready.transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) { case node =>
+      FallbackPolicy.tagJoinsBelowFileReaders(plan)
+      val ready = FlattenedJoins.withKeysComputedBelow(plan.transformAllExpressions(readersOfSharedCtes))
+      val recognised = ready.transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) { case node =>
         recognise(node).fold(node)(keepingOutput(node, _))
       }
+      if (recognised.collectWithSubqueries { case _: CubeJoin => () }.isEmpty) plan else recognised
+    }
+
+  /** Whether a block will run for the plan, also within what it stores. */
+  def findsABlock(plan: LogicalPlan): Boolean =
+    apply(plan).collectWithSubqueries { case leaf: LeafNode => leaf }.exists {
+      case Materialized(_, shared) => findsABlock(shared.plan)
+      case leaf => leaf.isInstanceOf[CubeJoin]
     }
 
   /** A subquery has had its turn already, but could not then use a WITH that belongs to the query around it. */

@@ -32,6 +32,9 @@ private[spark] final class QueryScope private[scope] (
   /** The whole query. */
   def root: QueryScope = parent.fold(this)(_.root)
 
+  /** The scopes that this is a part of, from the innermost. */
+  def enclosing: List[QueryScope] = parent.toList.flatMap(outer => outer :: outer.enclosing)
+
   def failIfStopped(): Unit = {
     parent.foreach(_.failIfStopped())
     failure.foreach(throw _)
