@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Named.named;
 
+import hypercube.spark.fixes.SparkFixesExtension;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -207,7 +208,7 @@ class ActionsTest {
     @Test
     void aNestedWithReadsItsOwnDefinitionInAJvmsFirstQueries() {
         CTERelationDef$.MODULE$.curId().set(1);
-        new HypercubeExtension().apply(new SparkSessionExtensions());
+        new SparkFixesExtension().apply(new SparkSessionExtensions());
         var query =
                 "WITH x AS (SELECT 1 v), y AS (SELECT 2 v) SELECT (WITH z AS (SELECT * FROM y) SELECT max(v) FROM z), v FROM x";
         assertEquals(List.of("2 | 1"), Answer.of(spark.sql(query)).rows());

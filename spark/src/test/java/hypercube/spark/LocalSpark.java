@@ -2,6 +2,7 @@ package hypercube.spark;
 
 import static java.util.stream.Collectors.joining;
 
+import hypercube.spark.fixes.SparkFixesExtension;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +15,7 @@ import org.apache.spark.sql.SparkSessionExtensions;
 import scala.Option;
 import scala.collection.immutable.Map$;
 
-/** The Spark that the tests of a JVM share, with the extension installed. */
+/** The Spark that the tests of a JVM share, with both extensions installed, as on a gateway. */
 public final class LocalSpark {
     public static final int CORES = Integer.getInteger(
             "cores", Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors())));
@@ -66,7 +67,9 @@ public final class LocalSpark {
         shared = null;
         return SparkSession.builder()
                 .master(master)
-                .config("spark.sql.extensions", HypercubeExtension.class.getName())
+                .config(
+                        "spark.sql.extensions",
+                        HypercubeExtension.class.getName() + "," + SparkFixesExtension.class.getName())
                 .config("spark.driver.host", "127.0.0.1")
                 .config("spark.ui.enabled", false)
                 .config("spark.ui.retainedJobs", 50)

@@ -2,6 +2,7 @@ package hypercube.gateway.sql;
 
 import hypercube.gateway.GatewaySetting;
 import hypercube.spark.HypercubeExtension;
+import hypercube.spark.fixes.SparkFixesExtension;
 import hypercube.store.catalog.OneVersionExtension;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.disk.VerifiedHdfs;
@@ -43,7 +44,11 @@ public final class DriverSettings {
         DEFAULTS.forEach(conf::setIfMissing);
         VersionCatalog.settings(GatewaySetting.STORE.text(conf), GatewayCatalog.class)
                 .forEach(conf::set);
-        String ours = Stream.of(OneVersionExtension.class, HypercubeExtension.class, GatewayExtension.class)
+        String ours = Stream.of(
+                        OneVersionExtension.class,
+                        HypercubeExtension.class,
+                        SparkFixesExtension.class,
+                        GatewayExtension.class)
                 .map(Class::getName)
                 .collect(Collectors.joining(","));
         return conf.set("spark.sql.extensions", ours + "," + conf.get("spark.sql.extensions", ""));

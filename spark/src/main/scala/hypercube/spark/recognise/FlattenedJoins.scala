@@ -149,7 +149,7 @@ object FlattenedJoins extends PredicateHelper {
   }
 
   /** Whether it raises no error on any row, and so needs no other condition before it. */
-  private[recognise] def cannotFail(expression: Expression): Boolean = !expression.exists {
+  def cannotFail(expression: Expression): Boolean = !expression.exists {
     case _: Attribute | _: Literal | _: BinaryComparison | _: And | _: Or | _: Not | _: IsNull | _: IsNotNull => false
     case _: BoundReference | _: Alias | _: In | _: InSet | _: StringPredicate | _: GetDateField => false
     case cast: Cast => !Cast.canUpCast(cast.child.dataType, cast.dataType) || cast.child.dataType == DateType

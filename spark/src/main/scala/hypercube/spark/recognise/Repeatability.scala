@@ -1,5 +1,6 @@
 package hypercube.spark.recognise
 
+import hypercube.spark.rules.{OptimizerBarrier, SubplanCopy}
 import org.apache.spark.NarrowDependency
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions._
@@ -8,23 +9,28 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils.isBinaryStable
 import org.apache.spark.sql.execution.LogicalRDD
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
-import org.apache.spark.sql.types.{DecimalType, DoubleType, FloatType}
+import org.apache.spark.sql.types.DoubleType
 
 /**
  * Tells which plans give the same rows each time that they are computed.
  *
  * This is stricter than Spark's `deterministic`, which overlooks that rows leave a shuffle in no fixed order. That order
- * decides which rows a LIMIT keeps, how `row_number()` numbers ties, and how a floating sum is rounded. An operator that
- * is not listed here is taken to depend on it.
+ * makes choices: which rows a LIMIT keeps, or how `row_number()` numbers ties. An operator that is not listed here is
+ * taken to make one. The order also decides how a floating sum is rounded, which counts as no choice.
  */
 object Repeatability {
 
-  /** Whether computing a partition again gives the same rows, in some order. */
-  def isRepeatable(plan: LogicalPlan): Boolean =
-    plan.collectWithSubqueries { case node => node }.forall(isRepeatableStep)
+  /**
+   * Whether computing a partition again gives the same rows, in some order, to the last bit. A block's input must, since
+   * a last digit may decide which cell a row goes to, and the cells check their tiles' checksums.
+   */
+  def isRepeatable(plan: LogicalPlan): Boolean = !makesAChoice(plan) && !rounds(plan)
+
+  /** Whether two copies of the plan may differ by more than rounding. */
+  def makesAChoice(plan: LogicalPlan): Boolean = plan.collectWithSubqueries { case node => node }.exists(isChoice)
 
   /** The same for one operator, given that its children and subqueries give the same rows. */
-  def isRepeatableStep(node: LogicalPlan): Boolean = node.expressions.forall(_.deterministic) && ignoresOrder(node)
+  def isChoice(node: LogicalPlan): Boolean = !node.expressions.forall(_.deterministic) || !ignoresOrder(node)
 
   /** Whether computing it moves no row, and gives the same rows in the same order every time. */
   def isPlain(plan: LogicalPlan): Boolean = isRepeatable(plan) && !plan.exists {
@@ -36,8 +42,8 @@ object Repeatability {
   }
 
   private def ignoresOrder(node: LogicalPlan): Boolean = node match {
-    case cube: CubeJoin => cube.block.sources.forall(source => isRepeatable(source.plan))
-    case cached: InMemoryRelation => isRepeatable(cached.cacheBuilder.logicalPlan)
+    case cube: CubeJoin => !cube.block.sources.exists(source => makesAChoice(source.plan))
+    case cached: InMemoryRelation => !makesAChoice(cached.cacheBuilder.logicalPlan)
     case opaque: LogicalRDD => !shuffles(opaque.rdd)
     case aggregate: Aggregate =>
       aggregate.groupingExpressions.forall(hasOneSpelling) && aggregate.aggregateExpressions.forall(ignoresOrder)
@@ -47,7 +53,7 @@ object Repeatability {
     case _: Distinct | _: SetOperation => node.output.forall(hasOneSpelling)
     case _: Project | _: Filter | _: Union | _: Generate | _: Expand | _: Join | _: LateralJoin | _: Sort => true
     case _: RepartitionByExpression | _: SubqueryAlias | _: View | _: ResolvedHint => true
-    case _: WithCTE | _: CTERelationDef => true
+    case _: WithCTE | _: CTERelationDef | _: SubplanCopy | _: OptimizerBarrier => true
     case _ => node.children.isEmpty
   }
 
@@ -55,9 +61,24 @@ object Repeatability {
     case WindowExpression(function, window) => !function.isInstanceOf[RankLike] && splitsTies(window.frameSpecification)
     case _: RankLike | _: Count | _: CountIf | _: BoolAnd | _: BoolOr | _: BitAggregate => false
     case extreme @ (_: Min | _: Max) => !hasOneSpelling(extreme)
-    case sum: Sum => sum.dataType == DoubleType || sum.dataType == FloatType
-    case average: Average => !average.dataType.isInstanceOf[DecimalType]
-    case other => other.isInstanceOf[AggregateFunction]
+    case other => other.isInstanceOf[AggregateFunction] && !addsUp(other)
+  }
+
+  /** A scalar subquery is computed before any task runs, so every attempt at a task has the same value. */
+  private def rounds(plan: LogicalPlan): Boolean = plan.exists {
+    case cube: CubeJoin => cube.block.sources.exists(source => rounds(source.plan))
+    case cached: InMemoryRelation => rounds(cached.cacheBuilder.logicalPlan)
+    case node =>
+      node.expressions.exists(_.exists {
+        case scalar: ScalarSubquery if !scalar.isCorrelated => false
+        case subquery: SubqueryExpression => rounds(subquery.plan)
+        case other => addsUp(other) && other.dataType == DoubleType
+      })
+  }
+
+  private def addsUp(function: Expression): Boolean = function match {
+    case _: Sum | _: Average | _: CentralMomentAgg | _: Covariance | _: PearsonCorrelation => true
+    case _ => false
   }
 
   private def splitsTies(frame: WindowFrame): Boolean = frame match {

@@ -2,6 +2,8 @@ package hypercube.spark.rings
 
 import java.math.BigDecimal
 
+import hypercube.spark.recognise.Repeatability
+import hypercube.spark.rules.SubplanCopy
 import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.FunctionIdentifier
 import org.apache.spark.sql.catalyst.analysis.{caseInsensitiveResolution, UnresolvedRelation}
@@ -9,7 +11,9 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.parser.CatalystSqlParser
 import org.apache.spark.sql.catalyst.plans.logical.{CTERelationDef, CTERelationRef, FunctionSignature, InputParameter}
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, NamedParametersSupport, WithCTE}
+import org.apache.spark.sql.catalyst.trees.TreePattern
 import org.apache.spark.sql.catalyst.util.quoteIdentifier
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
 
@@ -34,12 +38,17 @@ object RingsFunction {
   private def expand(written: Seq[Expression]): LogicalPlan = {
     val inOrder = NamedParametersSupport.defaultRearrange(Signature, written, Name, caseInsensitiveResolution)
     val arguments = new Arguments((Required ++ Optional).zip(inOrder).toMap)
-    // As a WITH, a table such as the rows of a LIMIT is the same for every hop.
-    val source = CTERelationDef(arguments.table)
+    val source = CTERelationDef(sameForEveryHop(arguments.table))
     val joins = CatalystSqlParser.parsePlan(arguments.search.sql).transformUp { case _: UnresolvedRelation =>
       CTERelationRef(source.id, _resolved = true, source.output, source.isStreaming)
     }
     WithCTE(joins, Seq(source))
+  }
+
+  /** Spark copies the table for each hop, and a LIMIT through ties, in it or in a WITH that it reads, must choose once. */
+  private def sameForEveryHop(table: LogicalPlan): LogicalPlan = {
+    val mayChoose = Repeatability.makesAChoice(table) || table.containsPattern(TreePattern.CTE)
+    if (mayChoose && !PlanInternals.readsOuterRows(table)) SubplanCopy(table)(new Object) else table
   }
 
   private final class Arguments(byName: Map[String, Expression]) {

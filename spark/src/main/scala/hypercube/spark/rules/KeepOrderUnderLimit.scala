@@ -12,10 +12,12 @@ import org.apache.spark.sql.execution.python.EvalPythonExec
  *
  * Spark plans a top-N only where at most one projection lies between the two. Otherwise it sorts into many partitions,
  * gathers those in whatever order they arrive, and keeps the wrong rows. Here the sort ends in one partition instead.
+ *
+ * @param appliesTo which limits to mend. The join answers for those above it, and the extension of fixes for the others
  */
-private[spark] object KeepOrderUnderLimit extends Rule[SparkPlan] {
+private[spark] final class KeepOrderUnderLimit(appliesTo: SparkPlan => Boolean) extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = plan.transformDown {
-    case cut @ (_: GlobalLimitExec | _: CollectLimitExec) =>
+    case cut @ (_: GlobalLimitExec | _: CollectLimitExec) if appliesTo(cut) =>
       cut.mapChildren(sortedInOnePartition(cut.asInstanceOf[LimitExec].limit))
   }
 

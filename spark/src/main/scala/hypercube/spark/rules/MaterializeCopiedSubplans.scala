@@ -3,9 +3,12 @@ package hypercube.spark.rules
 import scala.annotation.tailrec
 import scala.collection.mutable
 
-import hypercube.spark.recognise.Repeatability.isRepeatable
-import hypercube.spark.recognise.{Materialized, SharedSubplan}
-import org.apache.spark.sql.catalyst.expressions.SubqueryExpression
+import hypercube.spark.recognise.{CubeJoin, FlattenedJoins, Materialized, PlanEquivalence, SharedSubplan}
+import hypercube.spark.recognise.Repeatability.makesAChoice
+import hypercube.spark.rules.MarkCopiedSubplans.{markingChoices, normalised, unmarking}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.planning.PhysicalOperation
+import org.apache.spark.sql.catalyst.plans.QueryPlan
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
@@ -13,58 +16,113 @@ import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types.DataType
 
 /**
- * Has each part of a query that is written once and read several times computed once, unless it is repeatable.
+ * In a query that has a block, computes once and stores each part whose copies must agree and might not.
  *
- * Spark copies such parts freely, and at best its reuse of exchanges makes the copies agree. A block's inputs are
+ * Spark copies such parts freely, and counts on its reuse of exchanges to make the copies agree. A block's inputs are
  * planned apart, where no exchange is reused, so two copies of a LIMIT through ties would keep different rows.
  */
-private[spark] final class MaterializeCopiedSubplans(session: SparkSession) extends Rule[LogicalPlan] {
-  override def apply(plan: LogicalPlan): LogicalPlan =
-    shareFenced(if (RecogniseMultiJoins.appliesTo(plan)) share(plan) else plan)
-
-  private def shareFenced(plan: LogicalPlan): LogicalPlan = {
-    val shared = mutable.Map.empty[AnyRef, SharedSubplan]
-    plan.transformUp {
-      case fence @ OptimizationFence(part, _) if PlanInternals.isSelfContained(part) =>
-        val first = shared.getOrElseUpdate(fence.identity, new SharedSubplan(session, part))
-        assert(
-          DataType.equalsIgnoreNullability(part.schema, first.plan.schema),
-          s"Two copies differ: ${part.output} and ${first.plan.output}")
-        Materialized(part.output, first)
-      case OptimizationFence(part, _) => part
-    }
+private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
+    extends Rule[LogicalPlan]
+    with PredicateHelper {
+  override def apply(plan: LogicalPlan): LogicalPlan = {
+    lazy val shared = shareMarked(markOuterRows(share(plan)))
+    if (RecogniseMultiJoins.appliesTo(plan) && !shared.fastEquals(plan) && RecogniseMultiJoins.findsABlock(shared))
+      shared
+    else unmarking(plan)(_ => true)
   }
 
   /**
-   * Any WITH that Spark has not inlined by now is read several times, and is not repeatable. It may hold a copy of a
-   * subquery, and a subquery may read it, so the two kinds are shared by turns.
+   * Any WITH that Spark has not inlined by now is read several times, and is not deterministic. It may hold a copy of a
+   * subquery, and a subquery may read it, so the kinds are shared by turns.
    */
   @tailrec private def share(written: LogicalPlan): LogicalPlan = {
-    val plan = shareSubqueries(written)
+    val plan = shareSubqueries(shareLimits(written))
     plan.collectFirst { case cte: CTERelationDef if PlanInternals.isSelfContained(cte.child) => cte } match {
       case None => plan
       case Some(cte) =>
         val shared = new SharedSubplan(session, cte.child)
         share(plan.transformUpWithSubqueries {
           case reference: CTERelationRef if reference.cteId == cte.id => Materialized(reference.output, shared)
+          case OptimizerBarrier(rows @ PhysicalOperation(_, _, _: Materialized)) => rows
           case WithCTE(body, Seq(only)) if only.id == cte.id => body
           case whole: WithCTE => whole.copy(cteDefs = whole.cteDefs.filter(_.id != cte.id))
         })
     }
   }
 
-  /**
-   * Spark copies a subquery across an equality, and into each branch of a union. Only such copies are equal, since a
-   * subquery that is written twice has columns of its own each time.
-   */
+  /** If the copies of an inlined WITH are still alike, Spark may broadcast the first and reuse it for the others. */
+  private def shareLimits(plan: LogicalPlan): LogicalPlan = {
+    val copies = new Copies(plan.collectWithSubqueries { case limit: GlobalLimit => limit })
+    plan.transformDownWithSubqueries { case limit: GlobalLimit => copies.shared(limit) }
+  }
+
+  /** Spark copies a subquery across an equality, and into each branch of a union. */
   private def shareSubqueries(plan: LogicalPlan): LogicalPlan = {
-    val uses = plan.flatMap(_.subqueries).groupMapReduce(identity)(_ => 1)(_ + _)
-    val shared = mutable.Map.empty[LogicalPlan, SharedSubplan]
-    plan.transformAllExpressions {
-      case copy: SubqueryExpression
-          if uses.getOrElse(copy.plan, 0) > 1 && !isRepeatable(copy.plan) && PlanInternals.isSelfContained(copy.plan) =>
-        copy.withNewPlan(
-          Materialized(copy.plan.output, shared.getOrElseUpdate(copy.plan, new SharedSubplan(session, copy.plan))))
+    val copies = new Copies(plan.flatMap(_.subqueries))
+    plan.transformAllExpressions { case subquery: SubqueryExpression =>
+      subquery.withNewPlan(copies.shared(subquery.plan))
     }
+  }
+
+  /** Finds among some parts of a plan those that make a choice and are there more than once. */
+  private final class Copies(parts: Seq[LogicalPlan]) {
+    private val uses = parts.filter(parts.size > 1 && makesAChoice(_)).groupMapReduce(key)(_ => 1)(_ + _)
+    private val stored = mutable.Map.empty[Any, SharedSubplan]
+
+    /** A reader of the stored rows for such a part, and any other as it is. */
+    def shared(part: LogicalPlan): LogicalPlan =
+      if (uses.isEmpty || uses.getOrElse(key(part), 0) < 2 || !PlanInternals.isSelfContained(part)) part
+      else Materialized(part.output, stored.getOrElseUpdate(key(part), new SharedSubplan(session, part)))
+
+    /** Parts that draw random values must be the optimiser's own copies, which have the same column ids. */
+    private def key(part: LogicalPlan): Any =
+      if (part.deterministic) PlanEquivalence.key(normalised(part.transformUp { case cube: CubeJoin =>
+        cube.asWritten
+      }))
+      else part
+  }
+
+  /** Spark copies the outer rows of some EXISTS and IN subqueries only after this rule has run. */
+  private def markOuterRows(plan: LogicalPlan): LogicalPlan = plan.transformDown {
+    case reader if reader.subqueries.exists(_.exists(_.isInstanceOf[DomainJoin])) => reader.mapChildren(markingChoices)
+  }
+
+  /** What is stored has the columns that any reader uses, and the rows that pass the filters that all readers have. */
+  private def shareMarked(marked: LogicalPlan): LogicalPlan = {
+    val plan = unmarking(marked)(copy => !PlanInternals.isSelfContained(copy.child))
+    val stored = readers(plan).groupBy(_.copy.identity).transform { (_, all) =>
+      val part = all.head.copy.child
+      assert(
+        all.forall(reader => DataType.equalsIgnoreNullability(reader.copy.schema, part.schema)),
+        s"Copies differ: ${all.map(_.copy.output)}")
+      val columns = all.flatMap(_.columns).distinct.sorted
+      val common =
+        all.head.filters.collect { case (form, filter) if all.forall(_.filters.exists(_._1 == form)) => filter }
+      val rows = common.reduceOption(And).foldRight(part)(Filter)
+      columns -> new SharedSubplan(session, Project(columns.map(part.output), rows))
+    }
+    plan.transformDown { case copy: SubplanCopy =>
+      val (columns, shared) = stored(copy.identity)
+      Materialized(columns.map(copy.output), shared)
+    }
+  }
+
+  private def readers(plan: LogicalPlan): Seq[CopyReader] = plan match {
+    case Project(_, filter @ Filter(condition, copy: SubplanCopy)) =>
+      Seq(new CopyReader(copy, plan.references ++ filter.references, condition))
+    case Project(_, copy: SubplanCopy) => Seq(new CopyReader(copy, plan.references, Literal.TrueLiteral))
+    case Filter(condition, copy: SubplanCopy) => Seq(new CopyReader(copy, copy.outputSet, condition))
+    case copy: SubplanCopy => Seq(new CopyReader(copy, copy.outputSet, Literal.TrueLiteral))
+    case _ => plan.children.flatMap(readers)
+  }
+
+  /** What one reader wants of a copy. Each copy has its own column ids, so columns are compared by position. */
+  private final class CopyReader(val copy: SubplanCopy, read: AttributeSet, condition: Expression) {
+    val columns: Seq[Int] = copy.output.indices.filter(index => read.contains(copy.output(index)))
+
+    /** Those that need no other filter as a guard, each under a form that is the same for every copy. */
+    val filters: Seq[(Expression, Expression)] = splitConjunctivePredicates(condition)
+      .filter(FlattenedJoins.cannotFail)
+      .map(filter => QueryPlan.normalizeExpressions(filter, copy.output) -> filter)
   }
 }

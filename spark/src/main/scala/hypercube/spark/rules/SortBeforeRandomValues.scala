@@ -1,24 +1,20 @@
 package hypercube.spark.rules
 
-import hypercube.spark.{CubeJoinExec, HypercubeSettings}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{SortExec, SparkPlan}
-import org.apache.spark.sql.execution.adaptive.ShuffleQueryStageExec
 import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
 
 /**
- * Makes a shuffle's map task give the same output each time, although it draws random values or numbers its rows.
+ * Makes a shuffle's map task give the same output each time, although it draws random values or numbers a block's rows.
  *
- * `rand()` gives a task's n-th row the same value in every attempt, but a join or a shuffle gives the rows in another
+ * `rand()` gives a task's n-th row the same value in every attempt, but a block gives its rows in another
  * order. If a lost map output were made again with other values, its rows would go to other reducers than before, and
  * those that had finished would miss some and repeat others. So the rows are sorted before anything is drawn for them.
  */
 private[spark] object SortBeforeRandomValues extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
-    case exchange: ShuffleExchangeExec
-        if exchange.outputPartitioning.numPartitions > 1 && HypercubeSettings.isEnabled(conf) =>
-      exchange.mapChildren(inStage)
+    case exchange: ShuffleExchangeExec if exchange.outputPartitioning.numPartitions > 1 => exchange.mapChildren(inStage)
   }
 
   private def inStage(plan: SparkPlan): SparkPlan = plan match {
@@ -35,12 +31,7 @@ private[spark] object SortBeforeRandomValues extends Rule[SparkPlan] {
     val others = rows.output.filter { column =>
       RowOrdering.isOrderable(column.dataType) && !rows.outputOrdering.exists(_.child.semanticEquals(column))
     }
-    if (others.isEmpty || !rows.exists(losesOrder)) rows
+    if (others.isEmpty || !PhysicalPlans.readsOurOperators(rows)) rows
     else SortExec(rows.outputOrdering ++ others.map(SortOrder(_, Ascending)), global = false, rows)
-  }
-
-  private def losesOrder(plan: SparkPlan): Boolean = plan match {
-    case _: CubeJoinExec | _: ShuffleExchangeExec | _: ShuffleQueryStageExec => true
-    case _ => false
   }
 }

@@ -115,7 +115,7 @@ record NestedQuery(Syntax syntax, Form form, Action action) implements Statement
                         "WITH w AS ($)\nSELECT j.* FROM ($) j JOIN w p ON p.id = j.id JOIN w q ON q.id = j.id$",
                         some,
                         joined,
-                        optional(" AND q.tag + j.id >= 0"));
+                        optional(" AND q.id + j.id >= 0"));
             default ->
                 Syntax.inDialects(
                         "$ AND $ = (SELECT id FROM ($) u)",

@@ -5,6 +5,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.QueryExecution
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.types.ObjectType
 
 object PlanInternals {
 
@@ -42,6 +43,9 @@ object PlanInternals {
     val cache = session.sharedState.cacheManager
     !cache.isEmpty && cache.useCachedData(part).isInstanceOf[InMemoryRelation]
   }
+
+  /** The objects that pass between the steps of a typed Dataset cannot be stored as rows. */
+  def holdsNoJvmObjects(part: LogicalPlan): Boolean = !part.output.exists(_.dataType.isInstanceOf[ObjectType])
 
   /** Whether `Dataset.observe` collects metrics in the part. Spark looks for them only in the query's own plan. */
   def isObserved(part: LogicalPlan): Boolean = part.exists(_.isInstanceOf[CollectMetrics])

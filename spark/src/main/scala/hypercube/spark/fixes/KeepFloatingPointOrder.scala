@@ -1,4 +1,4 @@
-package hypercube.spark.rules
+package hypercube.spark.fixes
 
 import hypercube.spark.HypercubeSettings
 import hypercube.spark.codegen.WordTypes
@@ -15,7 +15,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.BINARY_ARITHMETIC
  * Spark compares a chain of sums or products as a set of terms, and computes only one of two columns, filters or
  * exchanges that differ just in their order. A mark on each partial result ends the chain there.
  */
-private[spark] object KeepFloatingPointOrder extends Rule[LogicalPlan] {
+private object KeepFloatingPointOrder extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!HypercubeSettings.isEnabled(conf)) plan
     else

@@ -1,5 +1,6 @@
-package hypercube.spark.rules
+package hypercube.spark.fixes
 
+import hypercube.spark.rules.RecogniseMultiJoins
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -11,7 +12,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.OUTER_REFERENCE
  * Spark turns such a LIMIT into `row_number()` over a group for each outer row. It finds the order and the groups only
  * in the plainest of plans, and otherwise goes on without them. This rule gives it such a plan.
  */
-private[spark] object KeepCorrelationUnderLimit extends Rule[LogicalPlan] with PredicateHelper {
+private object KeepCorrelationUnderLimit extends Rule[LogicalPlan] with PredicateHelper {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!RecogniseMultiJoins.appliesTo(plan) || !plan.containsPattern(OUTER_REFERENCE)) plan
     else

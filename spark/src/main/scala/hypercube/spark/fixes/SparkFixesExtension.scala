@@ -1,0 +1,25 @@
+package hypercube.spark.fixes
+
+import hypercube.spark.HypercubeSettings
+import hypercube.spark.rules.{KeepOrderUnderLimit, PhysicalPlans, PlanOptimizerBarriers}
+import org.apache.spark.sql.SparkSessionExtensions
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PlanInternals
+import org.apache.spark.sql.internal.SQLConf
+
+/**
+ * Mends some wrong answers that Spark gives by itself, with or without a join; docs/spark-fixes.md has a case of each.
+ * The join does not need this extension. Like the join, it changes no plan while `spark.hypercube.enabled` is false.
+ */
+class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
+  override def apply(extensions: SparkSessionExtensions): Unit = {
+    PlanInternals.avoidCteIdClashes()
+    extensions.injectPlanNormalizationRule(_ => KeepFloatingPointOrder)
+    extensions.injectPlanNormalizationRule(_ => KeepCorrelationUnderLimit)
+    extensions.injectPlanNormalizationRule(session => new KeepSubqueriesAboveLimit(session.asInstanceOf[SparkSession]))
+    extensions.injectOptimizerRule(_ => KeepFloatingPointOrder)
+    extensions.injectPreCBORule(_ => HideRowCountOfOffset)
+    extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)
+    PhysicalPlans.injectExchangeRule(extensions)(new KeepOrderUnderLimit(_ => HypercubeSettings.isEnabled(SQLConf.get)))
+  }
+}

@@ -1,0 +1,85 @@
+package hypercube.spark.rules
+
+import hypercube.spark.recognise.{CubeJoin, FlattenedJoins}
+import hypercube.spark.recognise.Repeatability.{isChoice, makesAChoice}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, ExpressionSet, SubqueryExpression}
+import org.apache.spark.sql.catalyst.optimizer.{RemoveNoopOperators, RemoveRedundantAliases}
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, UnaryNode}
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.hypercube.PlanInternals
+
+/**
+ * One of several copies of a subplan that must all give the same rows. No filter or projection passes it, so the copies
+ * stay alike until [[MaterializeCopiedSubplans]] replaces them.
+ *
+ * @param identity is the same for all those copies
+ */
+private[spark] final case class SubplanCopy(child: LogicalPlan)(val identity: AnyRef) extends UnaryNode {
+  override def output: Seq[Attribute] = child.output
+
+  override def references: AttributeSet = child.outputSet
+
+  /** Spark would infer from a subquery in here a filter outside, where the subquery would choose anew. */
+  override protected lazy val validConstraints: ExpressionSet =
+    child.constraints.filterNot(SubqueryExpression.hasSubquery)
+
+  override protected def otherCopyArgs: Seq[AnyRef] = Seq(identity)
+
+  override protected def withNewChildInternal(other: LogicalPlan): LogicalPlan = SubplanCopy(other)(identity)
+}
+
+/**
+ * In a query that has a block, marks the copies that Spark's optimiser makes of an arbitrary choice, such as a LIMIT
+ * through ties. To decorrelate a subquery, for one, Spark joins it with a second copy of the outer rows.
+ *
+ * The rule runs at the end of each pass of the optimiser. In the pass that makes the copies, Spark has already pushed
+ * filters into the original and pruned its columns, and has not yet done so differently for each copy.
+ */
+private[spark] object MarkCopiedSubplans extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan = {
+    val isEnabled = RecogniseMultiJoins.appliesTo(plan)
+    val needed = unmarking(plan) { copy =>
+      !isEnabled || !makesAChoice(copy.child) || plan
+        .collect { case other: SubplanCopy => other.identity }
+        .count(_ eq copy.identity) == 1
+    }
+    if (isEnabled && choices(needed).size > 1 && needed.exists(isBlock)) marked(needed) else needed
+  }
+
+  /** Removes the marks that meet the condition. */
+  def unmarking(plan: LogicalPlan)(isNeedless: SubplanCopy => Boolean): LogicalPlan =
+    plan.transformUp { case copy: SubplanCopy if isNeedless(copy) => copy.child }
+
+  /** Marks the topmost choices, for a plan that Spark has yet to copy. */
+  def markingChoices(plan: LogicalPlan): LogicalPlan = plan match {
+    case _: SubplanCopy => plan
+    case _ if isStorableChoice(plan) => SubplanCopy(plan)(new Object)
+    case _ => plan.mapChildren(markingChoices)
+  }
+
+  /** Only the optimiser's own copies are equal, since whatever a query reads twice has new column ids the second time. */
+  private def marked(plan: LogicalPlan): LogicalPlan = {
+    val identities = choices(plan).groupBy(normalised).collect { case (form, Seq(_, _, _*)) => form -> new Object }
+    def mark(part: LogicalPlan): LogicalPlan =
+      if (part.isInstanceOf[SubplanCopy]) part
+      else
+        Option.when(isStorableChoice(part))(normalised(part)).flatMap(identities.get) match {
+          case Some(identity) => SubplanCopy(marked(part))(identity)
+          case None => part.mapChildren(mark)
+        }
+    if (identities.isEmpty) plan else mark(plan)
+  }
+
+  /** Those that have no mark yet. */
+  private def choices(plan: LogicalPlan): Seq[LogicalPlan] =
+    if (plan.isInstanceOf[SubplanCopy]) Nil else Seq(plan).filter(isStorableChoice) ++ plan.children.flatMap(choices)
+
+  /** Two copies may differ in an alias that only renames, which Spark has added to one or removed from the other. */
+  def normalised(part: LogicalPlan): LogicalPlan = RemoveNoopOperators(RemoveRedundantAliases(part))
+
+  private def isStorableChoice(step: LogicalPlan): Boolean =
+    !step.isInstanceOf[InMemoryRelation] && isChoice(step) && PlanInternals.holdsNoJvmObjects(step)
+
+  private def isBlock(step: LogicalPlan): Boolean = step.isInstanceOf[CubeJoin] || FlattenedJoins.blockAt(step).nonEmpty
+}

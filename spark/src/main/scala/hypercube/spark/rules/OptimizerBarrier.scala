@@ -1,0 +1,22 @@
+package hypercube.spark.rules
+
+import org.apache.spark.sql.catalyst.expressions.Attribute
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, UnaryNode}
+import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
+
+/**
+ * Gives its child's rows, and leaves no trace in the physical plan. Spark does not know the operator, so it pushes no
+ * filter or computed column through it, and estimates no row count for it. Unread columns are still pruned.
+ */
+private[spark] final case class OptimizerBarrier(child: LogicalPlan) extends UnaryNode {
+  override def output: Seq[Attribute] = child.output
+
+  override protected def withNewChildInternal(other: LogicalPlan): LogicalPlan = copy(child = other)
+}
+
+private[spark] object PlanOptimizerBarriers extends SparkStrategy {
+  override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
+    case OptimizerBarrier(child) => Seq(planLater(child))
+    case _ => Nil
+  }
+}

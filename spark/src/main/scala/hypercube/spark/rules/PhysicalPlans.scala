@@ -1,0 +1,24 @@
+package hypercube.spark.rules
+
+import hypercube.spark.{CubeJoinExec, MaterializedExec}
+import org.apache.spark.sql.SparkSessionExtensions
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
+import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
+import org.apache.spark.sql.execution.exchange.ReusedExchangeExec
+
+/** What the rules over physical plans have in common. */
+private[spark] object PhysicalPlans extends AdaptiveSparkPlanHelper {
+
+  /** Runs a rule once Spark has placed its own exchanges. Adaptive plans have one hook for that, and the others another. */
+  def injectExchangeRule(extensions: SparkSessionExtensions)(rule: Rule[SparkPlan]): Unit = {
+    extensions.injectQueryStagePrepRule(_ => rule)
+    extensions.injectColumnar(_ => new ColumnarRule { override def preColumnarTransitions: Rule[SparkPlan] = rule })
+  }
+
+  /** Whether any of the plan's rows come from one of our operators, in this stage or an earlier one. */
+  def readsOurOperators(plan: SparkPlan): Boolean = find(plan) {
+    case reused: ReusedExchangeExec => readsOurOperators(reused.child)
+    case step => step.isInstanceOf[CubeJoinExec] || step.isInstanceOf[MaterializedExec]
+  }.nonEmpty
+}
