@@ -7,6 +7,8 @@ routing or the kernel. Each came from something that we had assumed of Spark's p
 contradicted, because they ran in one process and had one shape. This file goes through the assumptions. The audit's own findings each
 have a test that was seen to fail at `d5c2091`. Their siblings were first reproduced by hand or by the fuzzer, and nearly all have tests too.
 
+Some of these first fixes went too far, and were later confined or withdrawn. [Drawing the line](#drawing-the-line) says which, and why.
+
 ## "Operators find their columns by name"
 
 A union, the root of a query and a writer find them by position. The rule dropped a repeated column, or added one that a condition
@@ -41,7 +43,7 @@ The audit had only the first. These ways out were thought through, and only the 
 | **Compute the part once, and store it** | |
 
 `MaterializeCopiedSubplans` replaces the copies by readers of one stored result. Copies of a subquery can be recognised afterwards, since they are
-still equal. The other two cannot, so `MarkUnrepeatable` marks them before the optimiser runs. Parts that `Repeatability` knows to
+still equal. The other two cannot, so a rule marked them before the optimiser runs. Parts that `Repeatability` knows to
 be safe, such as counts, exact sums and ranks, are copied as before. A view or a DataFrame that is used twice is still computed
 twice, unless its choice lies above a join: there our order is less steady than Spark's, and `monotonically_increasing_id()` numbered each
 copy differently.
@@ -61,7 +63,7 @@ nested loops that LATERAL and NOT IN become, so those used up the slack. And und
 It is now a rule over the physical plan, and shuffles directly above the block, where order means nothing.
 
 That alone would not have mended the top-N, as we had first thought. With two projections between a LIMIT and its sort, Spark
-itself gathers the sorted partitions in any order. `KeepOrderUnderLimit` makes such a sort end in one partition, for `--pairwise` too.
+itself gathers the sorted partitions in any order. `KeepOrderUnderLimit` makes such a sort end in one partition.
 
 ## "A block in a subquery stays in a subquery"
 
@@ -104,9 +106,9 @@ faults in under an hour, and the fuzzer added seven. Several were made by the fi
 | Sixteen stacked `withColumn`s doubled an expression each | Planning never ended | Inlining stops at 1,000 nodes |
 | `observe()` on an input reported nothing, and `input_file_name()` was empty | Silent | Such a join is left to Spark |
 | `randomSplit` saw other partitions in each split, where a block lay below a shuffle | **Rows lost and repeated** | `HashBeforeRandomSplit` |
-| Ours: the mark that keeps a WITH from being inlined also kept filters out of it | Errors on rows that nobody wanted | `SettleMarks` removes it |
+| Ours: the mark that keeps a WITH from being inlined also kept filters out of it | Errors on rows that nobody wanted | Removing it after one pass |
 | Ours: a fence that let unread columns go was copied before they had gone | **Garbage columns** | A fence that is copied early keeps all columns, and copies are asserted to be alike |
-| Ours: Spark pushed a filter into a stale copy of a kept WITH | Internal error | `SettleMarks` renews the copy |
+| Ours: Spark pushed a filter into a stale copy of a kept WITH | Internal error | Renewing the copy |
 | Ours: a join that was left to Spark was optimised again, and gained a filter on its failing key | An error that Spark does not raise | No filter is inferred then |
 | Ours: a kept WITH was copied along with a subquery's outer rows | Internal error | It is hoisted above them |
 
@@ -116,8 +118,7 @@ take them, because we expect a partial sum of doubles to differ between attempts
 One mistake never reached a commit, but is worth knowing. An exchange's `numPartitions` runs its input. Asked in a planning rule, it ran
 the join early, Spark then reset the metrics, and adaptive execution took the finished stage for empty: no rows, and no error.
 
-What is left is among [the limits](../docs/guarantees.md) of the second promise. A fence or a shared WITH costs filters that could
-otherwise have gone below it, and we have not timed that.
+What is left is among [the limits](../docs/guarantees.md) of the second promise.
 
 ## The second copy
 
@@ -125,3 +126,49 @@ A fault run lost a `row_number()` query to one killed executor, because Spark ch
 for that fix then failed once itself, on a fast start, and not in twelve more runs, so its cause is not proven. It counted executors without waiting
 for both to register, and could take the one that it had killed for the newcomer. It now waits for the right ones. A copy that fails is also tried
 again for ten seconds; after that, or with no peer at all, the query goes on with one copy.
+
+## Drawing the line
+
+A second audit got new wrong answers from the fixes above, in queries that had no join at all. All came from one decision: to keep Spark from
+inlining a WITH that might differ between its readers. A WITH that is kept is a road that Spark seldom takes, and we inherited its faults.
+
+| What the audit saw | Why |
+|---|---|
+| `LIMIT 3` of a sorted WITH gave other rows, in 6 runs of 10 | Stored rows have no order |
+| A reader's `rand() < 0.1` kept 0.5% of the rows | Spark pushes the filter into a kept WITH and also leaves it above, and we made it do so on every pass |
+| A division by zero that Spark never meets | The WITH was computed for rows that the column's reader filters out |
+| One account's rows took ten times as long as in Spark | No filter passed a fence, or entered a WITH that another reader counted |
+
+We could have mended each. Instead we drew a line: **we answer for the joins that we run, and for what our operator does to the plan around it.**
+A query with no block keeps Spark's plan, which `StockPlanCheck` holds for Spark's own SQL files.
+
+| Before | Now |
+|---|---|
+| A WITH with a LIMIT, `row_number()` or a floating sum was computed once | Withdrawn. Seven cases left `ArbitraryChoicesTest`. Run three times on four executors with Spark's own plan, each counted 0 for 100 at least twice |
+| The same for a view or a DataFrame with such a choice above a join | Only for `rand()` and row ids over a block, which go by an order that we change |
+| Outer rows were fenced before the optimiser ran | The copies are marked at the end of the pass that makes them, when the filters are already inside. Filters that all copies gain later are put in when the part is stored |
+| A floating sum was a choice | It is none. It still gets a block's input its second copy, because a last digit may decide a row's cell or a tile's checksum |
+| `KeepOrderUnderLimit` and `SortBeforeRandomValues` ran everywhere | Only above one of our operators |
+| Mends for Spark's own wrong answers were part of the join | [An extension of their own](../docs/spark-fixes.md) |
+
+**A wrong guess.** We took "Spark inlines a WITH" to mean that it computes it for each reader. Where the copies stay alike, as in
+`src IN (SELECT id FROM top) AND dst IN (SELECT id FROM top)`, it broadcasts one and reuses it, which a block's inputs cannot. So subqueries and LIMITs that are
+still equivalent after optimisation are stored once. That costs no filter, since the copies have the same ones, and no order, since a LIMIT gives one partition.
+Equivalent windows outside a subquery are not shared, for fear of losing each reader's `row_number() <= n`.
+
+**Errors under stacked blocks.** A block that meets an error in its input leaves its last join to Spark. A real error then came again in the
+input of the block above, which did the same, so n blocks met it 2^n times.
+
+| Option | |
+|---|---|
+| Take an error for real when it comes a second time | The same expression may fail in two blocks, and be guarded by an earlier join in both |
+| Each block above leaves all its joins to Spark | Still one attempt for each level |
+| **Only the outermost block does so** | Three attempts for an error at the bottom, at any depth. Harmless errors at two levels now cost the whole query its blocks |
+
+Seconds for 6 million transfers in local mode on four cores, the best of three runs on a busy machine:
+
+| | Before | After | Spark's own plan |
+|---|--:|--:|--:|
+| One account's top three by `row_number()`, with a correlated count over all transfers | 9.2 | 5.9 | 3.2 |
+| One account's rows of a WITH with `lag()`, beside a count of it | 3.7 | 0.34 | 0.32 |
+| A division by zero under four blocks | 13.9 | 0.97 | 0.40 |
