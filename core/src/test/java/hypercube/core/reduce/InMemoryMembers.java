@@ -1,0 +1,128 @@
+package hypercube.core.reduce;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import hypercube.core.exchange.PriorityThreadPool;
+import hypercube.core.layout.LayoutBuilder;
+import hypercube.core.layout.ShardAssignment;
+import hypercube.core.tile.ColumnarRows;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The members of one layout, in this process. Each split is scanned by any of them. */
+final class InMemoryMembers implements AutoCloseable {
+    /** Only a guard against hanging, on a busy machine. */
+    private static final int PATIENCE_SECONDS = 60;
+
+    final InMemoryNetwork network;
+
+    private final RandomLayout layout;
+    private final ShardAssignment assignment;
+    private final PriorityThreadPool pool = new PriorityThreadPool(3, Thread::new);
+    private final List<SemiJoinReducer> reducers;
+    private long reductions;
+
+    /** @param rows by atom, the numbers of the survivors, shard after shard and in the order in which they are read */
+    record Reduced(ReductionResult result, List<List<Integer>> rows) {}
+
+    /** A reduction that is under way. */
+    record Running(long id, CompletableFuture<Reduced> outcome) {
+        Reduced await() {
+            return outcome.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+        }
+    }
+
+    InMemoryMembers(RandomLayout layout, int members, Random random) {
+        this.layout = layout;
+        this.assignment = new ShardAssignment(layout.spec().shards(), members);
+        this.network = new InMemoryNetwork(members, random.nextLong());
+        List<int[]> scanners = layout.tables().stream()
+                .map(table -> random.ints(table.splits(), 0, members).toArray())
+                .toList();
+        this.reducers = onEach(member -> {
+                    var exchange = network.exchanges.get(member);
+                    return new LayoutBuilder(layout.spec(), assignment, exchange, pool, new Scans(member, scanners))
+                            .build()
+                            .thenApply(local -> new SemiJoinReducer(local, layout.rows(), exchange, pool));
+                })
+                .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    Running reduce(ReductionPlan plan) {
+        long id = ++reductions;
+        return new Running(
+                id, onEach(member -> reducers.get(member).reduce(id, plan)).thenApply(results -> {
+                    results.forEach(result -> assertEquals(results.get(0), result, "what two members report"));
+                    var rows = IntStream.range(0, results.get(0).atoms().size())
+                            .mapToObj(atom -> survivors(id, atom, plan));
+                    return new Reduced(results.get(0), rows.toList());
+                }));
+    }
+
+    @Override
+    public void close() {
+        network.close();
+        pool.close();
+    }
+
+    private List<Integer> survivors(long id, int atom, ReductionPlan plan) {
+        TestTable table = layout.tables().get(plan.atoms().get(atom).table());
+        int[] columns = IntStream.range(0, TestTable.COLUMNS).toArray();
+        List<Integer> numbers = new ArrayList<>();
+        for (int shard = 0; shard < assignment.shards(); shard++) {
+            reducers.get(assignment.owner(shard))
+                    .survivors(id, atom, shard, columns)
+                    .forEachRemaining(chunk -> {
+                        for (int row = 0; row < chunk.size(); row++) {
+                            int number = (int) chunk.words(TestTable.ID)[row];
+                            assertEquals(table.rows().get(number), TestTable.decode(chunk, row), "a survivor's values");
+                            numbers.add(number);
+                        }
+                    });
+        }
+        return numbers;
+    }
+
+    private <T> CompletableFuture<List<T>> onEach(IntFunction<CompletableFuture<T>> start) {
+        var started = IntStream.range(0, assignment.members()).mapToObj(start).toList();
+        return CompletableFuture.allOf(started.toArray(CompletableFuture[]::new))
+                .thenApply(all -> started.stream().map(CompletableFuture::join).toList());
+    }
+
+    private final class Scans implements LayoutBuilder.Host {
+        private final int member;
+        private final List<int[]> scanners;
+
+        Scans(int member, List<int[]> scanners) {
+            this.member = member;
+            this.scanners = scanners;
+        }
+
+        @Override
+        public int[] splits(int table) {
+            return IntStream.range(0, scanners.get(table).length)
+                    .filter(split -> scanners.get(table)[split] == member)
+                    .toArray();
+        }
+
+        @Override
+        public void scan(int table, int split, Consumer<ColumnarRows> chunks) {
+            layout.tables().get(table).chunks(split).forEach(chunks);
+        }
+
+        @Override
+        public long[] keys(int table, int copy, ColumnarRows rows) {
+            return IntStream.range(0, rows.size())
+                    .mapToObj(row -> TestTable.decode(rows.columns()[TestTable.FIRST_KEY + copy], row, false))
+                    .mapToLong(TestTable::keyWord)
+                    .toArray();
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package hypercube.core.reduce;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.query.InequalityBound;
+import hypercube.core.reduce.InMemoryMembers.Reduced;
+import hypercube.core.reduce.InMemoryNetwork.Loss;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The reducer never drops a row of any answer, and what it keeps depends only on the layout and the plan. */
+class SemiJoinReducerTest {
+    private static final int PLANS_PER_LAYOUT = 4;
+    private static final String DROPPED = "rows of an answer that were dropped";
+
+    /** @param removed the part of the rows in no answer, among those that pass their own filters, that did not survive */
+    private record Effect(boolean hasAnswer, double removed) {}
+
+    @Test
+    void keepsEveryRowOfEveryAnswer() {
+        keepsEveryRow(0, 40);
+    }
+
+    /** {@code -Dtrials=100000} for a long run. */
+    @Test
+    @Tag("slow")
+    void soItDoesOverManyMoreLayouts() {
+        keepsEveryRow(1000, Integer.getInteger("trials", 1500));
+    }
+
+    @Test
+    void theCheckNoticesABoundThatIsOneUnitTooTight() {
+        var caught = assertThrows(AssertionError.class, () -> {
+            for (long seed = 0; seed < 20; seed++) {
+                var random = random(seed);
+                var layout = RandomLayout.draw(random);
+                try (var members = members(layout, random)) {
+                    var plan = new RandomPlans(random, layout).draw();
+                    check(
+                            new NeededRows(layout, plan),
+                            plan,
+                            members.reduce(tightened(plan)).await());
+                }
+            }
+        });
+        assertTrue(caught.getMessage().contains(DROPPED), caught::getMessage);
+    }
+
+    /** Every hop has a hop before and after it, so semi-joins alone remove nothing. */
+    @Test
+    void masksRemoveThePathsThatCloseNoRing() {
+        int inTriangles = 30;
+        int size = 3000;
+        var rows = LongStream.range(0, size).mapToObj(id -> {
+            long next = id < inTriangles ? id - id % 3 + (id + 1) % 3 : id + 1 < size ? id + 1 : inTriangles;
+            return Arrays.<Object>asList(id, id, next, null, null, null, null);
+        });
+        var layout = RandomLayout.of(List.of(new TestTable(rows.toList(), 2, -1, 4, 500)), 6);
+        var hop = new ReductionPlan.Relation(0, size, List.of(), List.of());
+        var links = IntStream.range(0, 3)
+                .mapToObj(atom -> List.of(new AtomCopy(atom, 1), new AtomCopy((atom + 1) % 3, 0)))
+                .toList();
+        var atoms = List.of(hop, hop, hop);
+        var masked = new ReductionPlan(atoms, links, List.of(), List.of(), null, RandomPlans.EAGER);
+        var noMasks = new ReductionPlan.Limits(0, 0, 0, 0, false);
+        var unmasked = new ReductionPlan(atoms, links, List.of(), List.of(), null, noMasks);
+        try (var members = new InMemoryMembers(layout, 3, random(0))) {
+            assertEquals(3 * size, members.reduce(unmasked).await().result().rows());
+            var reduced = members.reduce(masked).await();
+            assertTrue(check(new NeededRows(layout, masked), masked, reduced).removed > 0.99);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLostMessageIsSentAgainOrFailsTheReduction(Loss loss) {
+        var struck = trials(0, 12, seed -> {
+            var random = random(seed);
+            var layout = RandomLayout.draw(random);
+            var plan = new RandomPlans(random, layout).draw();
+            try (var members = new InMemoryMembers(layout, random.nextInt(2, 5), random)) {
+                var whole = members.reduce(plan).await();
+                // Each pass has a message in each direction, at least.
+                members.network.lose(loss, random.nextInt(2 * whole.result().passes() - 1));
+                var running = members.reduce(plan);
+                if (loss == Loss.ONCE) {
+                    assertEquals(whole, running.await());
+                } else {
+                    var failure = assertThrows(CompletionException.class, running::await);
+                    assertFalse(failure.getCause() instanceof TimeoutException, "it hangs");
+                }
+                return members.network.hasLost();
+            }
+        });
+        assertFalse(struck.contains(false));
+    }
+
+    private static void keepsEveryRow(long firstSeed, int count) {
+        var effects = trials(firstSeed, count, SemiJoinReducerTest::trial).stream()
+                .flatMap(List::stream)
+                .toList();
+        var answered = effects.stream().filter(Effect::hasAnswer).toList();
+        double removed =
+                answered.stream().mapToDouble(Effect::removed).average().orElseThrow();
+        System.out.printf(
+                "%d reductions, %d with an answer. Those lost %.0f%% of their useless rows.%n",
+                effects.size(), answered.size(), 100 * removed);
+        assertTrue(answered.size() > effects.size() / 2, "most joins have no answer");
+        assertTrue(removed > 0.6, "most useless rows survive");
+    }
+
+    /** Runs several plans at once, alone and under a cover, and then again on other members. */
+    private static List<Effect> trial(long seed) {
+        var random = random(seed);
+        var layout = RandomLayout.draw(random);
+        var drawing = new RandomPlans(random, layout);
+        var plans = Stream.generate(drawing::draw).limit(PLANS_PER_LAYOUT).toList();
+        var covers = plans.stream().map(drawing::covering).toList();
+        var reduced = reduce(layout, plans, covers, random);
+        var again = reduce(layout, plans, covers, random);
+        List<Effect> effects = new ArrayList<>();
+        for (int index = 0; index < plans.size(); index++) {
+            var needed = new NeededRows(layout, plans.get(index));
+            for (int run = 2 * index; run < 2 * index + 2; run++) {
+                effects.add(check(needed, plans.get(index), reduced.get(run)));
+                assertEquals(reduced.get(run).rows(), again.get(run).rows(), "the survivors on other members");
+                assertEquals(
+                        reduced.get(run).result().atoms(),
+                        again.get(run).result().atoms());
+            }
+        }
+        return effects;
+    }
+
+    /** Two results for each plan: without its cover, and with it. */
+    private static List<Reduced> reduce(
+            RandomLayout layout, List<ReductionPlan> plans, List<ReductionPlan> covers, Random random) {
+        try (var members = members(layout, random)) {
+            List<InMemoryMembers.Running> running = new ArrayList<>();
+            for (int index = 0; index < plans.size(); index++) {
+                var plan = plans.get(index);
+                int[] atoms = IntStream.range(0, plan.atoms().size())
+                        .map(atom -> plan.isLookedUp(atom) ? -1 : atom)
+                        .toArray();
+                var cover = new ReductionPlan.Cover(
+                        members.reduce(covers.get(index)).id(), atoms);
+                running.add(members.reduce(plan));
+                running.add(members.reduce(plan.startingFrom(cover)));
+            }
+            return running.stream().map(InMemoryMembers.Running::await).toList();
+        }
+    }
+
+    private static Effect check(NeededRows needed, ReductionPlan plan, Reduced reduced) {
+        assertTrue(reduced.result().passes() <= plan.mostPasses(), "more passes than the ceiling");
+        assertTrue(reduced.rows().size() >= plan.atoms().size() - plan.lookups().size());
+        long useless = 0;
+        long removed = 0;
+        for (int atom = 0; atom < reduced.rows().size(); atom++) {
+            var kept = new BitSet();
+            reduced.rows().get(atom).forEach(kept::set);
+            assertEquals(new BitSet(), minus(needed.of(atom), kept), DROPPED + " by " + plan);
+            assertEquals(new BitSet(), minus(kept, needed.filtered(atom)), "survivors that fail their own filters");
+            assertEquals(kept.cardinality(), reduced.rows().get(atom).size(), "the survivors, each once");
+            assertEquals(kept.cardinality(), reduced.result().atoms().get(atom).rows(), "their number as reported");
+            useless += needed.filtered(atom).cardinality() - needed.of(atom).cardinality();
+            removed += needed.filtered(atom).cardinality() - kept.cardinality();
+        }
+        return new Effect(!needed.of(0).isEmpty(), useless == 0 ? 1 : (double) removed / useless);
+    }
+
+    private static ReductionPlan tightened(ReductionPlan plan) {
+        var bounds = plan.bounds().stream()
+                .map(bound -> new InequalityBound(
+                        bound.low(), bound.high(), bound.factor(), bound.offset() - 1, bound.slack()));
+        return new ReductionPlan(plan.atoms(), plan.links(), plan.lookups(), bounds.toList(), null, plan.limits());
+    }
+
+    private static InMemoryMembers members(RandomLayout layout, Random random) {
+        return new InMemoryMembers(layout, Math.min(layout.spec().shards(), random.nextInt(1, 5)), random);
+    }
+
+    private static BitSet minus(BitSet rows, BitSet others) {
+        var rest = (BitSet) rows.clone();
+        rest.andNot(others);
+        return rest;
+    }
+
+    /** Random's first draws from neighbouring seeds are alike. */
+    private static Random random(long seed) {
+        return new Random(new SplittableRandom(seed).nextLong());
+    }
+
+    private static <T> List<T> trials(long firstSeed, int count, LongFunction<T> trial) {
+        return LongStream.range(firstSeed, firstSeed + count)
+                .parallel()
+                .mapToObj(seed -> assertDoesNotThrow(() -> trial.apply(seed), "Seed " + seed))
+                .toList();
+    }
+}
