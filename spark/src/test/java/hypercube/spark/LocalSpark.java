@@ -38,11 +38,22 @@ public final class LocalSpark {
 
     /** A session of the same Spark that has no extension at all, and so none of our rules. */
     public static SparkSession stockSession(SparkSession beside) {
+        return sessionWith(new SparkSessionExtensions(), beside);
+    }
+
+    /** The same with the mends for Spark's own bugs, and still without the join. */
+    public static SparkSession mendedSession(SparkSession beside) {
+        var extensions = new SparkSessionExtensions();
+        new SparkFixesExtension().apply(extensions);
+        return sessionWith(extensions, beside);
+    }
+
+    private static SparkSession sessionWith(SparkSessionExtensions extensions, SparkSession beside) {
         return new org.apache.spark.sql.classic.SparkSession(
                 beside.sparkContext(),
                 Option.apply(beside.sharedState()),
                 Option.empty(),
-                new SparkSessionExtensions(),
+                extensions,
                 Map$.MODULE$.empty(),
                 Map$.MODULE$.empty());
     }

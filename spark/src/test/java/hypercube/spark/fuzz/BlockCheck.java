@@ -46,7 +46,7 @@ record BlockCheck(Engines engines, Query query) implements Check {
 
     /** DuckDB means something else by the awkward types. */
     @Override
-    public boolean refutes(Answer sparks) {
+    public boolean raisesInDuckDb() {
         return false;
     }
 

@@ -1,6 +1,5 @@
 package hypercube.spark.fuzz;
 
-import hypercube.spark.Answer;
 import hypercube.spark.Outcome;
 import java.sql.SQLException;
 import java.util.List;
@@ -22,8 +21,8 @@ sealed interface Check permits BlockCheck, NestedCheck {
 
     Outcome run(SparkSession session);
 
-    /** Whether DuckDB shows that stock Spark's answer is wrong. */
-    boolean refutes(Answer sparks) throws SQLException;
+    /** Whether a bad row reaches a cast or a remainder when DuckDB follows the query's text. */
+    boolean raisesInDuckDb() throws SQLException;
 
     /** Whether Spark may have stopped reading a block's rows, which then shuffles less than its estimate. */
     boolean mayStopEarly(Outcome outcome);

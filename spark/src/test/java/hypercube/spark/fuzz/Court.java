@@ -1,6 +1,5 @@
 package hypercube.spark.fuzz;
 
-import hypercube.spark.Answer;
 import hypercube.spark.Hypercube;
 import hypercube.spark.Outcome;
 import hypercube.spark.fuzz.Verdict.Agreed;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.SparkThrowable;
+import org.apache.spark.sql.SparkSession;
 
 /** Tries cases, one at a time. An error is a failure, unless stock Spark, which has none of our rules, raises it too. */
 record Court(Engines engines) {
@@ -86,25 +86,20 @@ record Court(Engines engines) {
 
     /**
      * Stock Spark may answer only because one of its own bugs has dropped the bad row. That excuses the error if DuckDB
-     * refutes the answer, and Spark's joins raise the same error once those bugs are mended.
+     * raises one too, and Spark's joins raise the same once those bugs are mended.
      */
     private Verdict judgeError(Check check, Throwable error) throws SQLException {
         var condition = condition(error);
         if (condition.isEmpty()) return Failed.by(error);
-        Answer sparks;
-        try {
-            sparks = check.run(engines.stock).answer();
-        } catch (Exception raised) {
-            return condition(raised).equals(condition) ? new Verdict.Shared(condition.get()) : Failed.by(error);
-        }
-        return check.refutes(sparks) && errorOfMendedSpark(check).equals(condition)
+        if (errorIn(engines.stock, check).equals(condition)) return new Verdict.Shared(condition.get());
+        return check.raisesInDuckDb() && errorIn(engines.mended, check).equals(condition)
                 ? new Verdict.MissedBySpark(condition.get())
                 : Failed.by(error);
     }
 
-    private Optional<String> errorOfMendedSpark(Check check) {
+    private static Optional<String> errorIn(SparkSession session, Check check) {
         try {
-            Outcome.withoutEngine(engines.spark, () -> check.run(engines.spark));
+            check.run(session);
             return Optional.empty();
         } catch (Exception raised) {
             return condition(raised);

@@ -20,32 +20,40 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.types.StructType;
 
-/** A session with the engine, one of stock Spark, and a DuckDB, which all hold the same tables, for one thread. */
+/** Three sessions of Spark and a DuckDB that hold the same tables, for one thread. */
 final class Engines implements AutoCloseable {
     private static final StructType TEXT = StructType.fromDDL(String.join(" STRING, ", Table.COLUMNS) + " STRING");
 
+    /** With the join, and the mends for Spark's own bugs. */
     final SparkSession spark;
+
+    /** With none of our rules. It is the baseline. */
     final SparkSession stock;
+
+    /** With only the mends. */
+    final SparkSession mended;
+
     final DuckDb duckDb = new DuckDb(1, Duration.ofSeconds(20));
 
+    private final List<SparkSession> sessions;
     private final Path scratch = Files.createTempDirectory("fuzz");
     private final Map<String, Table> loaded = new HashMap<>();
 
     Engines(SparkSession shared) throws SQLException, IOException {
         spark = shared.newSession();
         stock = LocalSpark.stockSession(shared);
+        mended = LocalSpark.mendedSession(shared);
+        sessions = List.of(spark, stock, mended);
         set("spark.sql.planChangeValidation", "true");
         duckDb.execute("CREATE MACRO datediff(later, earlier) AS later - earlier");
     }
 
     void set(String setting, String value) {
-        spark.conf().set(setting, value);
-        stock.conf().set(setting, value);
+        sessions.forEach(session -> session.conf().set(setting, value));
     }
 
     void unset(String setting) {
-        spark.conf().unset(setting);
-        stock.conf().unset(setting);
+        sessions.forEach(session -> session.conf().unset(setting));
     }
 
     boolean isCluster() {
@@ -64,18 +72,18 @@ final class Engines implements AutoCloseable {
                     .selectExpr(table.decoders(Type::spark).toArray(String[]::new));
             drop(table.name());
             var held = table.storage().hold(rows, table.partitions() + (isCluster() ? 2 : 0), newFolder());
-            held.createOrReplaceTempView(table.name());
-            Dataset.ofRows(
-                            (org.apache.spark.sql.classic.SparkSession) stock,
-                            held.queryExecution().analyzed())
-                    .createOrReplaceTempView(table.name());
+            for (var session : sessions) {
+                Dataset.ofRows(
+                                (org.apache.spark.sql.classic.SparkSession) session,
+                                held.queryExecution().analyzed())
+                        .createOrReplaceTempView(table.name());
+            }
         }
     }
 
     /** Replacing a view instead would uncache every query over a view of that name, in other threads' sessions too. */
     private void drop(String view) {
-        spark.catalog().dropTempView(view);
-        stock.catalog().dropTempView(view);
+        sessions.forEach(session -> session.catalog().dropTempView(view));
     }
 
     /** Its name only. It goes when the engines are closed. */

@@ -3,7 +3,7 @@ package hypercube.spark.fuzz;
 /** The ways in which a case may pass without meeting every check. A bug could hide in any, so each has a cap. */
 enum Excuse {
     SHARED_ERROR("stock Spark fails too", 0.005),
-    ERROR_MISSED_BY_SPARK("stock Spark misses the error by a wrong answer", 0.0005),
+    ERROR_MISSED_BY_SPARK("stock Spark misses the error by a bug of its own", 0.0005),
     STOPPED_EARLY("shuffled less than the estimate, as Spark stopped reading", 0.03);
 
     /** A short run may meet a few by chance. */

@@ -40,7 +40,7 @@ final class FuzzTally {
         return (double) of(Court.IN_THE_CUBE) / (of(Court.IN_THE_CUBE) + of(Court.LEFT_TO_SPARK));
     }
 
-    private int of(String trait) {
+    int of(String trait) {
         return counts.getOrDefault(trait, 0);
     }
 }

@@ -121,7 +121,7 @@ public final class Fuzzer {
             tally.count(Excuse.SHARED_ERROR.words + ": " + shared.error());
         } else if (verdict instanceof MissedBySpark missed) {
             tally.count(Excuse.ERROR_MISSED_BY_SPARK.words);
-            System.out.printf("Seed %d raises %s where stock Spark gives a wrong answer%n", seed, missed.error());
+            System.out.printf("Seed %d raises %s where stock Spark has dropped the bad row%n", seed, missed.error());
         } else if (verdict instanceof Failed failed) {
             tally.count(FuzzTally.FAILED);
             System.out.printf("Seed %d failed: %s%n%s%n%s", seed, failed.kind(), failed.detail(), trial.statements());

@@ -36,6 +36,12 @@ class FuzzerTest {
         }
     }
 
+    /** Stock Spark applies this query's correlated LIMIT to the whole table, and so never meets the row that fails. */
+    @Test
+    void anErrorThatSparkMissesByABugOfItsOwnIsNoFailure() throws Exception {
+        assertEquals(1, Fuzzer.run(LocalSpark.session(), 3201747, 1, 1).of(Excuse.ERROR_MISSED_BY_SPARK.words));
+    }
+
     @Test
     void aRunWithTooManyExcusesFails() {
         for (Excuse excuse : Excuse.values()) {

@@ -89,8 +89,16 @@ final class NestedCheck implements Check {
     }
 
     @Override
-    public boolean refutes(Answer sparks) throws SQLException {
-        return !comparable(sparks).equals(expectedAsWritten(comparable(sparks)));
+    public boolean raisesInDuckDb() throws SQLException {
+        engines.duckDb.execute("PRAGMA disable_optimizer");
+        try {
+            engines.duckDb.answer(query.withStrictKeys());
+            return false;
+        } catch (SQLException raised) {
+            return raised.getMessage().matches("(?s).*(Conversion Error|remainder by zero).*");
+        } finally {
+            engines.duckDb.execute("PRAGMA enable_optimizer");
+        }
     }
 
     /** Spark stops at a limit, and never reads a block whose rows it would join with none. */
@@ -113,7 +121,8 @@ final class NestedCheck implements Check {
             expected = expectedAsWritten(answer);
         }
         if (!answer.equals(expected)) {
-            var note = refutes(engines.askStockSpark(query.sql())) ? ", and Spark's own is wrong too" : "";
+            var sparks = comparable(engines.askStockSpark(query.sql()));
+            var note = sparks.equals(expectedAsWritten(sparks)) ? "" : ", and Spark's own is wrong too";
             return new Failed("wrong answer to a query that is " + query.form(), answer.against(expected) + note);
         }
         if (query.action() == Action.COLLECT && query.sql().hashCode() % EXPLAIN_PERIOD == 0) {

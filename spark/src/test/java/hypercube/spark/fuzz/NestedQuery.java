@@ -62,6 +62,13 @@ record NestedQuery(Syntax syntax, Form form, Action action) implements Statement
         return syntax.duckDb().replaceAll("/\\* ties \\*/ id LIMIT \\d+", "id");
     }
 
+    /** For DuckDB, the query with keys that raise errors as Spark's do. Otherwise they give it NULL. */
+    String withStrictKeys() {
+        return syntax.duckDb()
+                .replace("TRY_CAST(", "CAST(")
+                .replaceAll("20 % nullif\\((\\w+\\.tag), 0\\)", "20 % if($1 = 0, error('remainder by zero'), $1)");
+    }
+
     /** For DuckDB, the tied query in which ties go to the ids that are wanted, and otherwise not to those to avoid. */
     String breakingTies(Collection<String> wanted, Collection<String> avoided) {
         return syntax.duckDb().replace(TIES, isAmong(wanted) + " DESC, " + isAmong(avoided) + ",");
