@@ -113,7 +113,13 @@ record Court(Engines engines) {
                 .map(cause -> cause instanceof SparkThrowable named ? named.getCondition() : null)
                 .filter(Objects::nonNull)
                 .reduce((outer, inner) -> inner)
+                .map(name -> name.equals("INTERNAL_ERROR") ? firstWordsOf(error) : name)
                 .or(() -> thrownBySparksInliner(error));
+    }
+
+    /** Internal errors all have one name, and only their words tell them apart. Those before a column's id are stable. */
+    private static String firstWordsOf(Throwable error) {
+        return ExceptionUtils.getRootCauseMessage(error).split("[#\\d\\n]")[0];
     }
 
     /** Spark misplaces some nested WITHs, and then fails with an error that has no name. */

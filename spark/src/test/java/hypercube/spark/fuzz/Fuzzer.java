@@ -119,6 +119,7 @@ public final class Fuzzer {
         } else if (verdict instanceof Shared shared) {
             tally.count(Excuse.SHARED_ERROR.words);
             tally.count(Excuse.SHARED_ERROR.words + ": " + shared.error());
+            System.out.printf("Seed %d raises %s, as stock Spark does%n", seed, shared.error());
         } else if (verdict instanceof MissedBySpark missed) {
             tally.count(Excuse.ERROR_MISSED_BY_SPARK.words);
             System.out.printf("Seed %d raises %s where stock Spark has dropped the bad row%n", seed, missed.error());
