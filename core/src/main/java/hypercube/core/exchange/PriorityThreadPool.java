@@ -1,5 +1,7 @@
 package hypercube.core.exchange;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
@@ -12,10 +14,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 
 /**
- * An executor's threads for work on its layout. The operation that has had the least time so far goes first, so a
+ * An executor's threads for work on its layout. The operation that has had the least CPU time so far goes first, so a
  * selective query does not wait behind the passes of a large one.
  */
 public final class PriorityThreadPool implements AutoCloseable {
+    private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();
+
     private record Piece(long servedNanos, long arrival, Runnable work) implements Runnable {
         @Override
         public void run() {
@@ -70,7 +74,7 @@ public final class PriorityThreadPool implements AutoCloseable {
 
         /** Errors are caught too, or the other members would wait for ever for one that has run out of memory. */
         private void attempt(Runnable work, AtomicReference<Throwable> failure) {
-            long start = System.nanoTime();
+            long start = CLOCK.getCurrentThreadCpuTime();
             try {
                 if (failure.get() == null) {
                     work.run();
@@ -78,7 +82,7 @@ public final class PriorityThreadPool implements AutoCloseable {
             } catch (Throwable thrown) {
                 failure.compareAndSet(null, thrown);
             }
-            servedNanos.addAndGet(System.nanoTime() - start);
+            servedNanos.addAndGet(CLOCK.getCurrentThreadCpuTime() - start);
         }
     }
 

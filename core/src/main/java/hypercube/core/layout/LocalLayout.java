@@ -1,5 +1,7 @@
 package hypercube.core.layout;
 
+import hypercube.core.tile.RowSets;
+import hypercube.core.tile.TileBlockWriter;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
@@ -62,6 +64,21 @@ public final class LocalLayout {
                 .flatMap(Arrays::stream)
                 .mapToLong(KeyedShard::bytes)
                 .sum();
+    }
+
+    /** Evenly spaced rows of the table, in blocks. Those of all the members together are about so many. */
+    public List<byte[]> sample(int table, int rows) {
+        int[] columns = IntStream.range(0, spec.tables().get(table).columns()).toArray();
+        var writer = new TileBlockWriter();
+        return Stream.of(shards[table][0])
+                .filter(shard -> shard.size() > 0)
+                .map(shard -> {
+                    int[] picks = RowSets.evenlySpaced(1 + rows / spec.shards(), shard.size());
+                    int[] all = IntStream.range(0, picks.length).toArray();
+                    var gathered = shard.gather(columns, picks, 0, picks.length);
+                    return writer.write(0, gathered, columns, all, new long[all.length], 0, all.length);
+                })
+                .toList();
     }
 
     public TableSummary summary(int table) {

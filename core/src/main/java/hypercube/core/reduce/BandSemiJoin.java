@@ -63,6 +63,7 @@ final class BandSemiJoin {
     private final boolean isWindowed;
     private final boolean carriesMasks;
     private long[] kept = new long[0];
+    private long[] suffixMasks = new long[0];
 
     /** The order columns are those of the two atoms' tables. */
     BandSemiJoin(
@@ -97,6 +98,9 @@ final class BandSemiJoin {
             band.load(target, source);
         }
         long[] partnerMasks = carriesMasks ? source.masks : null;
+        if (partnerMasks != null && suffixMasks.length < source.count) {
+            suffixMasks = new long[source.rows.length];
+        }
         for (int key = 0, from = 0, first = 0; key < keyCount; from = target.ends[key], first = source.ends[key++]) {
             int to = target.ends[key];
             int last = source.ends[key];
@@ -130,34 +134,47 @@ final class BandSemiJoin {
         }
     }
 
+    /**
+     * The union of the masks in a sliding window takes constant time for each row: it is the union of a suffix of the
+     * older rows, whose unions were all computed at once, and of the rows that have entered since.
+     */
     private void narrowMasks(int from, int to, int first, int last, long[] partnerMasks) {
-        long offered = 0;
-        for (int partner = first; partner < last; partner++) {
-            offered |= partnerMasks[partner];
-        }
+        int end = first;
+        int middle = first;
+        long entered = 0;
         for (int row = from; row < to; row++) {
-            long wanted = kept[row] & offered;
-            if (wanted != 0 && bands.length > 0) {
-                first = isWindowed ? skipBelow(bands[0].values, first, last, bands[0].low[row]) : first;
-                wanted &= partnersMasks(row, first, last, partnerMasks, wanted);
+            if (isWindowed) {
+                first = skipBelow(bands[0].values, first, last, bands[0].low[row]);
+                end = Math.max(first, end);
             }
-            kept[row] = wanted;
+            for (; end < last && (!isWindowed || bands[0].values[end] <= bands[0].high[row]); end++) {
+                entered |= partnerMasks[end];
+            }
+            if (first > middle) {
+                long union = 0;
+                for (int partner = end - 1; partner >= first; partner--) {
+                    suffixMasks[partner] = union |= partnerMasks[partner];
+                }
+                middle = end;
+                entered = 0;
+            }
+            long wanted = kept[row] & (first < middle ? suffixMasks[first] | entered : entered);
+            boolean isDecided = wanted == 0 || bands.length == (isWindowed ? 1 : 0);
+            kept[row] = isDecided ? wanted : wanted & ~unsupported(row, first, end, partnerMasks, wanted);
         }
     }
 
-    /** The union of the partners' masks, as far as it matters for the wanted bits. */
-    private long partnersMasks(int row, int first, int last, long[] partnerMasks, long wanted) {
-        double[] times = bands[0].values;
-        double high = isWindowed ? bands[0].high[row] : Double.POSITIVE_INFINITY;
+    /** The wanted bits that no partner in the window has, once the other bands are applied too. */
+    private long unsupported(int row, int first, int end, long[] partnerMasks, long wanted) {
         int others = isWindowed ? 1 : 0;
-        long found = 0;
-        for (int partner = first; partner < last && times[partner] <= high && (wanted & ~found) != 0; partner++) {
+        for (int partner = first; partner < end && wanted != 0; partner++) {
             if (partner - first == MOST_TRIES) {
-                return wanted;
+                return 0;
+            } else if ((partnerMasks[partner] & wanted) != 0 && meets(others, row, partner)) {
+                wanted &= ~partnerMasks[partner];
             }
-            found |= meets(others, row, partner) ? partnerMasks[partner] : 0;
         }
-        return found;
+        return wanted;
     }
 
     private boolean meets(int firstBand, int row, int partner) {

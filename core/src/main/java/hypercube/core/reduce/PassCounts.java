@@ -28,6 +28,9 @@ final class PassCounts {
     long filterBytes;
     long networkBytes;
 
+    /** Of all passes so far. It is only reported, and nothing is planned by it. */
+    long cpuNanos;
+
     PassCounts(int atoms) {
         counts = new long[atoms * LayoutSpec.MOST_COPIES * FIGURES];
     }
@@ -50,7 +53,7 @@ final class PassCounts {
 
     /** Most counts are 0, and are left out. */
     byte[] encode() {
-        var out = new ByteWriter().number(filterBytes).number(networkBytes);
+        var out = new ByteWriter().number(filterBytes).number(networkBytes).number(cpuNanos);
         for (int index = 0; index < counts.length; index++) {
             if (counts[index] != 0) {
                 out.number(index + 1).number(counts[index]);
@@ -63,6 +66,7 @@ final class PassCounts {
         var in = new ByteReader(bytes);
         filterBytes += in.number();
         networkBytes += in.number();
+        cpuNanos += in.number();
         for (int next; (next = in.smallNumber()) > 0; ) {
             add(next - 1, in.number());
         }

@@ -44,7 +44,13 @@ final class PassPlanner {
     /** Telling a copy of so many times the rows that a revision will touch there costs more than it saves. */
     private static final double WORTH_TRANSFERRING = 16;
 
+    /** A revision that is led by this part of a table costs as much as scanning all of it. */
+    private static final double RANGE_SCAN_COST = 0.01;
+
+    private static final double PREDICATE_SCAN_COST = 0.03;
+
     private final ReductionPlan plan;
+    private final double largestTableRows;
     private final List<Link> links;
     private final int[] joined;
     private final Set<Integer> cyclicAtoms = new HashSet<>();
@@ -85,6 +91,10 @@ final class PassPlanner {
                 .filter(atom -> !plan.isLookedUp(atom))
                 .toArray();
         this.filteredRows = new long[plan.atoms().size()];
+        this.largestTableRows = plan.atoms().stream()
+                .mapToDouble(atom -> 1.0 + atom.tableRows())
+                .max()
+                .orElseThrow();
         findCycles();
     }
 
@@ -112,7 +122,7 @@ final class PassPlanner {
         return lastPass;
     }
 
-    ReductionResult result(long filterBytes, long networkBytes) {
+    ReductionResult result(long filterBytes, long networkBytes, long cpuNanos) {
         boolean isEmpty = isEmpty();
         var atoms = IntStream.range(0, isEmpty || hasLookedUp ? plan.atoms().size() : joined.length)
                 .mapToObj(atom -> {
@@ -120,7 +130,7 @@ final class PassPlanner {
                     return new ReductionResult.Survivors(fewest.copy(), isEmpty ? 0 : rows(fewest), filteredRows[atom]);
                 });
         long pairs = links.stream().mapToLong(link -> link.matchingPairs).max().orElse(0);
-        return new ReductionResult(atoms.toList(), isEmpty ? 0 : pairs, passes, filterBytes, networkBytes);
+        return new ReductionResult(atoms.toList(), isEmpty ? 0 : pairs, passes, filterBytes, networkBytes, cpuNanos);
     }
 
     /** Whether some atom of the join has no rows left. */
@@ -358,10 +368,19 @@ final class PassPlanner {
         return fraction(bySelectivity(link).get(0).atom());
     }
 
-    /** The part of its table that the atom has left. */
+    /**
+     * The part of its table that the atom has left, and so of its neighbours' that a revision led by it would touch. An
+     * atom that would first have to be scanned is charged for that.
+     */
     private double fraction(int atom) {
-        long rows = isKnown(atom) ? rows(lightest(atom)) : filteredRows[atom];
-        return rows / (1.0 + plan.atoms().get(atom).tableRows());
+        ReductionPlan.Relation relation = plan.atoms().get(atom);
+        double tableRows = 1.0 + relation.tableRows();
+        if (isKnown(atom)) {
+            return rows(lightest(atom)) / tableRows;
+        }
+        double scanCost = relation.predicates().isEmpty() ? RANGE_SCAN_COST : PREDICATE_SCAN_COST;
+        boolean isCovered = plan.cover() != null && plan.cover().atoms()[atom] >= 0;
+        return filteredRows[atom] / tableRows + (isCovered ? 0 : scanCost * tableRows / largestTableRows);
     }
 
     private long joinedRows() {

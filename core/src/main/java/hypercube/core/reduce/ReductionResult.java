@@ -12,7 +12,7 @@ import java.util.List;
  * @param networkBytes the part of that, and of the counts, that went to another executor
  */
 public record ReductionResult(
-        List<Survivors> atoms, long matchingPairs, int passes, long filterBytes, long networkBytes)
+        List<Survivors> atoms, long matchingPairs, int passes, long filterBytes, long networkBytes, long cpuNanos)
         implements Serializable {
 
     /**
@@ -20,6 +20,10 @@ public record ReductionResult(
      * @param filteredRows about how many pass the atom's own filters
      */
     public record Survivors(int copy, long rows, long filteredRows) implements Serializable {}
+
+    public long filteredRows() {
+        return atoms.stream().mapToLong(Survivors::filteredRows).sum();
+    }
 
     public long rows() {
         return atoms.stream().mapToLong(Survivors::rows).sum();

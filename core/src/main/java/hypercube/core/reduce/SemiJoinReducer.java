@@ -26,12 +26,6 @@ import java.util.stream.Stream;
  * timing. After a loss they can therefore be computed again, and are the same.
  */
 public final class SemiJoinReducer {
-    /** What reductions may hold beside the layout, for each row of its tables. */
-    public static final int WORKING_BYTES_PER_ROW = 32;
-
-    private static final int BITMAP_BYTES_PER_ROW = 8;
-    private static final int MASK_BYTES_PER_ROW = 16;
-
     /** A masked row has its mask in two copies, and once more while it is revised or sent. */
     private static final int BYTES_PER_MASKED_ROW = 24;
 
@@ -51,18 +45,23 @@ public final class SemiJoinReducer {
 
     private final MemoryQueue maskMemory;
 
-    /** @param layoutRows of all the tables, on all the members */
-    public SemiJoinReducer(LocalLayout layout, long layoutRows, PeerExchange exchange, PriorityThreadPool pool) {
+    /** @param workingBytes what reductions may hold beside the layout, on all the members together */
+    public SemiJoinReducer(LocalLayout layout, long workingBytes, PeerExchange exchange, PriorityThreadPool pool) {
         this.layout = layout;
         this.exchange = exchange;
         this.pool = pool;
-        this.bitmapMemory = new MemoryQueue(Math.max(1 << 20, BITMAP_BYTES_PER_ROW * layoutRows));
-        this.maskMemory = new MemoryQueue(Math.max(1 << 20, MASK_BYTES_PER_ROW * layoutRows));
+        this.bitmapMemory = new MemoryQueue(workingBytes / 4);
+        this.maskMemory = new MemoryQueue(workingBytes / 2);
+    }
+
+    /** What the survivors of covering queries may take. The rest is for bitmaps and masks. */
+    public static long coverBytes(long workingBytes) {
+        return workingBytes / 4;
     }
 
     /** The most survivors that can have cycle masks at once. */
-    public static long mostMaskedRows(long layoutRows) {
-        return MASK_BYTES_PER_ROW * layoutRows / BYTES_PER_MASKED_ROW;
+    public static long mostMaskedRows(long workingBytes) {
+        return workingBytes / 2 / BYTES_PER_MASKED_ROW;
     }
 
     /**
@@ -238,7 +237,10 @@ public final class SemiJoinReducer {
                             own.add(counts);
                         }
                     }))
-                    .thenCompose(any -> exchange.finish(step, own.encode()))
+                    .thenCompose(any -> {
+                        own.cpuNanos = threads.servedNanos();
+                        return exchange.finish(step, own.encode());
+                    })
                     .thenCompose(delivery -> next(pass, delivery));
         }
 
@@ -260,11 +262,11 @@ public final class SemiJoinReducer {
             filterBytes += all.filterBytes;
             networkBytes += all.networkBytes;
             List<ShardOperation> pass = planner.next(all);
-            return pass.isEmpty() ? keepSurvivors() : run(pass, done, delivery.parts());
+            return pass.isEmpty() ? keepSurvivors(all.cpuNanos) : run(pass, done, delivery.parts());
         }
 
-        private CompletableFuture<ReductionResult> keepSurvivors() {
-            ReductionResult result = planner.result(filterBytes, networkBytes);
+        private CompletableFuture<ReductionResult> keepSurvivors(long cpuNanos) {
+            ReductionResult result = planner.result(filterBytes, networkBytes, cpuNanos);
             boolean keepsAll = plan.limits().coversOthers();
             return threads.forEach(
                             planner.isEmpty() ? 0 : shards.length,

@@ -9,6 +9,7 @@ import hypercube.core.reduce.ShardOperation.SemiJoin;
 import hypercube.core.reduce.ShardOperation.Transfer;
 import hypercube.core.tile.RowSets;
 import hypercube.core.tile.WordHash;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,16 +105,11 @@ final class ShardReduction {
         KeyedShard shard = shard(first);
         int[] covered = coveredRows.apply(first);
         int population = covered == null ? shard.size() : covered.length;
-        int size = Math.min(
-                population,
-                Math.max(LEAST_SAMPLED_ROWS, SAMPLED_ROWS / layout.spec().shards()));
-        int[] rows = new int[size];
-        for (int i = 0; i < size; i++) {
-            int index = (int) ((long) i * population / size);
-            rows[i] = covered == null ? index : covered[index];
-        }
-        long passing = filters.get(atom).keep(shard, rows, size);
-        counts.set(first, Figure.FILTERED_ROWS, size == 0 ? 0 : passing * population / size);
+        int[] rows = RowSets.evenlySpaced(
+                Math.max(LEAST_SAMPLED_ROWS, SAMPLED_ROWS / layout.spec().shards()), population);
+        Arrays.setAll(rows, index -> covered == null ? rows[index] : covered[rows[index]]);
+        long passing = filters.get(atom).keep(shard, rows, rows.length);
+        counts.set(first, Figure.FILTERED_ROWS, passing * population / Math.max(1, rows.length));
     }
 
     private void scan(AtomCopy rows) {

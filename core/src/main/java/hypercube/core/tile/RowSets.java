@@ -51,6 +51,13 @@ public final class RowSets {
         return count;
     }
 
+    /** So many of the rows below {@code size}, or all of them if they are fewer. */
+    public static int[] evenlySpaced(int most, int size) {
+        int[] rows = new int[Math.min(most, size)];
+        Arrays.setAll(rows, index -> (int) ((long) index * size / rows.length));
+        return rows;
+    }
+
     /** For each word of the set, how many rows come before it. */
     public static int[] ranks(long[] bits) {
         int[] ranks = new int[bits.length + 1];

@@ -49,7 +49,7 @@ final class InMemoryMembers implements AutoCloseable {
                     var exchange = network.exchanges.get(member);
                     return new LayoutBuilder(layout.spec(), assignment, exchange, pool, new Scans(member, scanners))
                             .build()
-                            .thenApply(local -> new SemiJoinReducer(local, layout.rows(), exchange, pool));
+                            .thenApply(local -> new SemiJoinReducer(local, 32 * layout.rows(), exchange, pool));
                 })
                 .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .join();

@@ -1,13 +1,14 @@
 package hypercube.spark.batch
 
-import java.util.concurrent.{CompletableFuture, ExecutionException}
+import java.util.concurrent.ExecutionException
 
 import scala.annotation.tailrec
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 import scala.util.control.NonFatal
 
-import hypercube.core.reduce.{ReductionPlan, SemiJoinReducer}
+import hypercube.core.reduce._
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.{DriverRuntime, HypercubeConf, QueryListener}
 import hypercube.spark.recognise.{CubeJoin, MultiJoin, RowPath, TableJoinGraph, TableSnapshot}
@@ -29,6 +30,7 @@ private final class JoinReducer(
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val cache = LayoutCache.of(session.sparkContext)
   private val batch = cache.batchOf(session)
+  private val settings = SessionSettings.of(session)
 
   /** The reduced block, or a note on why it is not reduced if that may surprise. */
   def reduce(cube: CubeJoin, above: Seq[Join]): Either[Option[String], ReducedJoin] = try {
@@ -80,53 +82,78 @@ private final class JoinReducer(
       f"The tables were laid out first, for this query and the next: ${cost.rows}%,d rows were moved in " +
         f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."
     }
-    val planner = new ReductionPlanner(join, layout, generation.tables, SessionSettings.of(session))
+    val planner = new ReductionPlanner(join, layout, generation.tables, settings)
     Either.cond(planner.hasLinks, (), None).flatMap { _ =>
+      val plan = planner.plan(limits(layout, coversOthers = false))
+      val cover = coversOf(layout, generation).flatMap(_.coverFor(plan).toScala)
       val start = System.nanoTime
-      val reduction = new Reduction(layout, planner.plan(limits(layout)), None)
-      val run = await(reduction.on(generation), reduction)
-      listener.sent(0, run.result.networkBytes)
-      val (kept, filtered) = (run.result.rows, run.result.atoms.asScala.map(_.filteredRows).sum)
-      val note = f"Semi-joins over the layout leave $kept%,d of about ${filtered.max(kept)}%,d rows, " +
-        f"in ${run.result.passes} passes with ${run.result.filterBytes}%,d bytes of filters."
-      val reduced = new ReducedJoin(
-        runtime,
-        join.graph,
-        planner,
-        reduction,
-        run,
-        singleCellBytes,
-        (System.nanoTime - start) / 1000000,
-        built.toSeq :+ note)
+      val (reduction, run, covering) =
+        try await(layout, generation, plan, cover)
+        catch {
+          // A cover has fewer of the conditions that guard a filter, and so may raise an error that no member would.
+          case failed: ExecutionException if cover.isDefined && !Reduction.isLoss(failed.getCause) =>
+            await(layout, generation, plan, None)
+        }
+      val millis = (System.nanoTime - start) / 1000000
+      listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
+      val notes = built.toSeq ++ covering.map(JoinReducer.describe(_, run.ofCover)) :+
+        s"Semi-joins over the layout ${JoinReducer.describe(run.result)}."
+      val reduced = new ReducedJoin(runtime, join.graph, planner, reduction, run, singleCellBytes, millis, notes)
       scope.hold(reduced.lease)
       // A grid that reads the tables can fold their uses together, and loses nothing with the layout.
-      val pays = reduced.isSingleCell || kept < JoinReducer.WorthReadingSurvivors * filtered || conf.features.eager
+      val pays = reduced.isSingleCell || covering.isDefined || conf.features.eager ||
+        run.result.rows < JoinReducer.WorthReadingSurvivors * run.result.filteredRows
       if (!pays) reduction.release()
-      Either.cond(pays, reduced, Some(f"semi-joins would leave $kept%,d of about ${filtered.max(kept)}%,d rows"))
+      Either.cond(pays, reduced, Some(s"semi-joins ${JoinReducer.describe(run.result)}"))
     }
   }
 
-  private def await(run: CompletableFuture[ReductionRun], reduction: Reduction): ReductionRun =
-    try run.get()
+  private def coversOf(layout: ClusterLayout, generation: LayoutGeneration): Option[CoverSelector] =
+    batch
+      .filter(_ => conf.share)
+      .flatMap(_.covers(layout) { joins =>
+        val plans = joins.asJava.parallelStream
+          .map[ReductionPlanner](new ReductionPlanner(_, layout, generation.tables, settings))
+          .filter(_.hasLinks)
+          .map[ReductionPlan](_.plan(limits(layout, coversOthers = false)))
+          .toList
+        val selectivity = new SampledSelectivity(generation.samples.asJava)
+        plans.parallelStream.forEach(_.atoms.forEach(selectivity.applyAsDouble(_)))
+        new CoverSelector(
+          plans,
+          selectivity,
+          limits(layout, coversOthers = true),
+          generation.tables.asJava,
+          conf.features.eager)
+      })
+
+  private def await(
+      layout: ClusterLayout,
+      generation: LayoutGeneration,
+      plan: ReductionPlan,
+      cover: Option[CoveringQuery]) = {
+    val reduction = new Reduction(layout, plan, cover)
+    try (reduction, reduction.on(generation).get(), cover)
     catch {
       case failure: Exception =>
         reduction.release()
         throw failure
     }
+  }
 
-  private def limits(layout: ClusterLayout): ReductionPlan.Limits = {
+  private def limits(layout: ClusterLayout, coversOthers: Boolean): ReductionPlan.Limits = {
     val rows = if (conf.features.eager) 0 else layout.definition.rows
     new ReductionPlan.Limits(
       (rows * JoinReducer.EnoughFraction).toLong.min(JoinReducer.SingleCellBytes / 1000),
       (rows * JoinReducer.MaskedFraction).toLong,
-      if (conf.features.eager) Long.MaxValue else SemiJoinReducer.mostMaskedRows(layout.definition.rows),
+      if (conf.features.eager) Long.MaxValue else SemiJoinReducer.mostMaskedRows(layout.definition.workingBytes),
       singleCellBytes / 100,
-      false
+      coversOthers
     )
   }
 
   /** A setting that asks for a certain grid rules the single cell out. Every core may have such a cell at once. */
-  private def singleCellBytes: Long =
+  private lazy val singleCellBytes: Long =
     if (conf.workers.isDefined || conf.slices.isDefined) -1
     else {
       val memory = runtime.memoryForCells.values
@@ -184,6 +211,14 @@ private[spark] object JoinReducer {
   /** A block that has not been reduced by now never will be, since the plan above it relies on its partitions. */
   def outcome(block: MultiJoin): Either[Option[String], ReducedJoin] =
     synchronized(decided.getOrElseUpdate(block, Left(None)))
+
+  private def describe(result: ReductionResult): String =
+    f"leave ${result.rows}%,d of about ${result.filteredRows.max(result.rows)}%,d rows, in ${result.passes} passes with " +
+      f"${result.filterBytes}%,d bytes of filters and ${result.cpuNanos / 1e9}%.2f s of CPU time"
+
+  private def describe(cover: CoveringQuery, reducedNow: Option[ReductionResult]): String =
+    s"It starts from what is left of a covering query for ${cover.members} similar ones" +
+      reducedNow.fold(".")(result => s", whose semi-joins ${describe(result)}.")
 
   private def read(session: SparkSession, cube: CubeJoin, above: Seq[Join])(
       isWanted: TableSnapshot => Boolean): Option[ExpectedJoin] =

@@ -18,6 +18,9 @@ private final case class ClusterSize(executors: Int, cores: Int, executorBytes: 
 
   /** What layouts may take, so that they would still fit without one executor. The rest is for cells and for Spark. */
   def layoutBytes: Long = (0.55 * executorBytes * (if (executors > 2) executors - 1 else 1)).toLong
+
+  /** Reductions work in the part of the heap that Spark leaves to its users, which is two thirds of what it manages. */
+  def workingBytes: Long = layoutBytes / 2
 }
 
 /** A driver's layouts, and the batches that want them. The layout that was wanted longest ago makes room for a new one. */

@@ -38,8 +38,16 @@ private final case class LaidOutTable(copies: TableCopies, scan: RDD[ColumnarRow
   def bytes: Long = (sample.packedRowBytes * rows * copies.keys.size).toLong
 }
 
-/** All that it takes to build a layout, as often as need be and on whichever executors there are. */
-private final case class LayoutDefinition(spec: LayoutSpec, tables: Seq[LaidOutTable], settings: SessionSettings) {
+/**
+ * All that it takes to build a layout, as often as need be and on whichever executors there are.
+ *
+ * @param workingBytes what reductions may hold beside it
+ */
+private final case class LayoutDefinition(
+    spec: LayoutSpec,
+    tables: Seq[LaidOutTable],
+    workingBytes: Long,
+    settings: SessionSettings) {
   def rows: Long = tables.map(_.rows).sum
 
   /** The rows that are moved to build it. */

@@ -71,7 +71,7 @@ private object LayoutDesigner {
       new LayoutSpec.Table(own.columns.size, own.keys.size, own.orderColumn.flatMap(own.columnOf).getOrElse(-1))
     }
     val spec = new LayoutSpec(shards, java.util.List.copyOf(specs.asJava), heavyKeys(tables, cluster, conf))
-    LayoutDefinition(spec, tables, SessionSettings.of(session))
+    LayoutDefinition(spec, tables, cluster.workingBytes, SessionSettings.of(session))
   }
 
   /** Each table with each key that the join's variables and lookups have there, once. */

@@ -5,10 +5,12 @@ import java.util.concurrent.atomic.{AtomicLong, AtomicReference}
 
 import scala.collection.mutable
 import scala.concurrent.ExecutionContext
+import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success}
 
 import hypercube.core.layout.{LocalLayout, ShardAssignment}
-import hypercube.core.reduce.{ReductionPlan, ReductionResult}
+import hypercube.core.reduce.{ReductionPlan, ReductionResult, SemiJoinReducer}
+import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
 import hypercube.spark.driver.{DriverRuntime, RequestHandler}
 import hypercube.spark.executor._
 import org.apache.spark.sql.hypercube.PeerAddress
@@ -31,6 +33,8 @@ private final class LayoutGeneration(
   val id: Int = runtime.scheduler.newShuffleId()
   val assignment = new ShardAssignment(definition.spec.shards, executors.size)
 
+  val covers = new CoverCache(this, SemiJoinReducer.coverBytes(definition.workingBytes))
+
   private val loss = new AtomicReference[LayoutLostException]
   private val unanswered = ConcurrentHashMap.newKeySet[CompletableFuture[_]]
   private val reductions = new AtomicLong
@@ -38,6 +42,11 @@ private final class LayoutGeneration(
 
   @volatile private var addresses = Seq.empty[PeerAddress]
   @volatile private var summaries = Seq.empty[LocalLayout.TableSummary]
+
+  @volatile private var sampled = Seq.empty[ColumnarRows]
+
+  /** By table, once it is built. */
+  def samples: Seq[ColumnarRows] = sampled
 
   def members: Seq[PeerAddress] = addresses
 
@@ -55,9 +64,12 @@ private final class LayoutGeneration(
     askAll[Unit](member => LayoutCommand.Open(member, addresses, share(definition.bytes, member)))
     val scans = definition.tables.map(scansOf)
     val built = askAll[BuiltLayout] { member =>
-      LayoutCommand.Build(definition.spec, scans.map(_(member)), definition.rows, definition.settings)
+      LayoutCommand.Build(definition.spec, scans.map(_(member)), definition.workingBytes, definition.settings)
     }
     summaries = built.map(_.tables).transpose.map(_.reduce(_.and(_)))
+    sampled = built.map(_.samples).transpose.zip(definition.tables).map { case (blocks, table) =>
+      TileBlockReader.read(blocks.flatten.map(TileBlock.of(_, 0)).asJava, table.copies.columns.indices.toArray, 0)
+    }
     for ((table, summary) <- definition.tables.zip(summaries) if summary.rows != table.rows) {
       throw new IllegalStateException(
         s"A scan of ${table.copies.table.name} gave ${summary.rows} of ${table.rows} rows")

@@ -2,18 +2,26 @@ package hypercube.spark.batch
 
 import java.util.concurrent.{CompletableFuture, CompletionException}
 
-import hypercube.core.reduce.{ReductionPlan, ReductionResult}
+import hypercube.core.reduce.{CoveringQuery, ReductionPlan, ReductionResult}
 
-/** A reduction that has ended on one generation of a layout, whose members hold its survivors. */
-private final case class ReductionRun(generation: LayoutGeneration, id: Long, result: ReductionResult)
+/**
+ * A reduction that has ended on one generation of a layout, whose members hold its survivors.
+ *
+ * @param ofCover what its covering query left, if that was reduced for it and not for an earlier query
+ */
+private final case class ReductionRun(
+    generation: LayoutGeneration,
+    id: Long,
+    result: ReductionResult,
+    ofCover: Option[ReductionResult])
 
 /**
  * The lineage of one query's survivors. They are computed when they are first asked for, and again whenever they have
  * been lost or released. They are the same each time.
  *
- * @param cover the reduction that the plan starts from
+ * @param cover a covering query that the plan implies
  */
-private final class Reduction(layout: ClusterLayout, plan: ReductionPlan, cover: Option[Reduction]) {
+private final class Reduction(layout: ClusterLayout, plan: ReductionPlan, cover: Option[CoveringQuery]) {
   private var current: Option[Attempt] = None
 
   private final class Attempt(generation: CompletableFuture[LayoutGeneration]) {
@@ -21,11 +29,10 @@ private final class Reduction(layout: ClusterLayout, plan: ReductionPlan, cover:
     private val released = new CompletableFuture[Unit]
 
     val run: CompletableFuture[ReductionRun] = generation.thenCompose { built =>
-      cover.fold(CompletableFuture.completedFuture(plan))(_.on(built).thenApply(started(built, _))).thenCompose {
-        whole =>
-          val (id, result) = built.reduce(whole)
-          released.thenRun(() => built.release(id))
-          result.thenApply[ReductionRun](ReductionRun(built, id, _))
+      cover.fold(reduce(built, plan, None)) { covering =>
+        built.covers.using(covering) { (id, result) =>
+          reduce(built, plan.startingFrom(new ReductionPlan.Cover(id, covering.atomsFor(plan).get)), result)
+        }
       }
     }
 
@@ -33,12 +40,14 @@ private final class Reduction(layout: ClusterLayout, plan: ReductionPlan, cover:
 
     def release(): Unit = if (released.complete(())) hold.close()
 
+    private def reduce(built: LayoutGeneration, whole: ReductionPlan, ofCover: Option[ReductionResult]) = {
+      val (id, result) = built.reduce(whole)
+      released.thenRun(() => built.release(id))
+      result.thenApply[ReductionRun](ReductionRun(built, id, _, ofCover))
+    }
+
     private def isLost(ended: ReductionRun, failure: Throwable): Boolean =
       if (failure == null) ended.generation.isLost else Reduction.isLoss(failure)
-
-    private def started(built: LayoutGeneration, covering: ReductionRun): ReductionPlan =
-      if (covering.generation ne built) throw new LayoutLostException("The covering query ran on another generation")
-      else plan.startingFrom(new ReductionPlan.Cover(covering.id, plan.cover.atoms))
   }
 
   /** Has the layout built if need be. */

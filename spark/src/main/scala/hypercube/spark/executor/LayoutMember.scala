@@ -62,8 +62,9 @@ private final class LayoutMember(
     val builder = new LayoutBuilder(command.spec, assignment, exchange, pool, new LayoutMember.Scans(command))
     builder.build().thenApply { layout =>
       reserve(layout.bytes)
-      reducer.complete(new SemiJoinReducer(layout, command.layoutRows, exchange, pool))
-      BuiltLayout(command.tables.indices.map(layout.summary), layout.bytes, builder.networkBytes)
+      reducer.complete(new SemiJoinReducer(layout, command.workingBytes, exchange, pool))
+      val samples = command.tables.indices.map(layout.sample(_, LayoutMember.SampledRows).asScala.toVector)
+      BuiltLayout(command.tables.indices.map(layout.summary), samples, layout.bytes, builder.networkBytes)
     }
   }
 
@@ -101,6 +102,8 @@ private final class LayoutMember(
 }
 
 private object LayoutMember {
+  private val SampledRows = 4096
+
   private final class Scans(command: LayoutCommand.Build) extends LayoutBuilder.Host {
     override def splits(table: Int): Array[Int] = command.tables(table).splits.keys.toArray.sorted
 

@@ -18,7 +18,7 @@ object LayoutCommand {
   final case class Open(self: Int, members: Seq[PeerAddress], reservedBytes: Long) extends LayoutCommand
 
   /** Answered with a [[BuiltLayout]]. */
-  final case class Build(spec: LayoutSpec, tables: Seq[TableScan], layoutRows: Long, settings: SessionSettings)
+  final case class Build(spec: LayoutSpec, tables: Seq[TableScan], workingBytes: Long, settings: SessionSettings)
       extends LayoutCommand
 
   /** Goes to one member, which tells the others. Answered with the reduction's result. */
@@ -39,7 +39,12 @@ object LayoutCommand {
  */
 final case class TableScan(rdd: Array[Byte], splits: Map[Int, Array[Byte]], keys: Seq[Expression])
 
-final case class BuiltLayout(tables: Seq[LocalLayout.TableSummary], bytes: Long, networkBytes: Long)
+/** @param samples by table, blocks of a few of its rows */
+final case class BuiltLayout(
+    tables: Seq[LocalLayout.TableSummary],
+    samples: Seq[Seq[Array[Byte]]],
+    bytes: Long,
+    networkBytes: Long)
 
 /** @param isLayoutLost whether the layout has failed, and not just the command */
 final case class LayoutFailure(reason: String, isLayoutLost: Boolean)

@@ -1,0 +1,81 @@
+package hypercube.core.reduce;
+
+import hypercube.core.layout.LocalLayout.TableSummary;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+
+/** Chooses the covering queries that are likely to pay for a batch, and finds each query's. */
+public final class CoverSelector {
+    private static final int FEWEST_MEMBERS = 3;
+
+    /** A query that starts from less of its table than this costs little more than it would with a cover. */
+    private static final double CHEAP_FRACTION = 2e-3;
+
+    /** A table beside the core leads the reduction if it is so many times as selective. */
+    private static final double LEADS = 4;
+
+    private final ToDoubleFunction<ReductionPlan.Relation> selectivity;
+    private final boolean isEager;
+    private final Map<CoveringQuery.Form, CoveringQuery> covers = new HashMap<>();
+
+    /**
+     * @param selectivity about what part of its table passes an atom's own filters
+     * @param limits for the covers' reductions
+     * @param isEager whether to cover any two similar queries, whatever it costs
+     */
+    public CoverSelector(
+            List<ReductionPlan> batch,
+            ToDoubleFunction<ReductionPlan.Relation> selectivity,
+            ReductionPlan.Limits limits,
+            List<TableSummary> tables,
+            boolean isEager) {
+        this.selectivity = selectivity;
+        this.isEager = isEager;
+        batch.stream()
+                .filter(this::isCostly)
+                .map(CoveringQuery::coreOf)
+                .filter(core -> !core.links().isEmpty())
+                .collect(Collectors.groupingBy(CoveringQuery::formOf))
+                .forEach((form, cores) -> {
+                    var cover = new CoveringQuery(cores, limits, tables);
+                    if (isEager ? cores.size() > 1 : pays(cover, cores)) {
+                        covers.put(form, cover);
+                    }
+                });
+    }
+
+    public List<CoveringQuery> covers() {
+        return List.copyOf(covers.values());
+    }
+
+    /** One that the query implies. The query need not be of the batch. */
+    public Optional<CoveringQuery> coverFor(ReductionPlan query) {
+        return Optional.ofNullable(covers.get(CoveringQuery.formOf(CoveringQuery.coreOf(query))))
+                .filter(cover -> isCostly(query) && cover.atomsFor(query).isPresent());
+    }
+
+    /** A reduction costs about in proportion to the rows that it starts from. */
+    private boolean pays(CoveringQuery cover, List<ReductionPlan> cores) {
+        return cores.size() >= FEWEST_MEMBERS
+                && cover.limitsAnything()
+                && 2 * start(cover.plan())
+                        <= cores.stream().mapToDouble(this::start).sum();
+    }
+
+    private boolean isCostly(ReductionPlan query) {
+        return isEager || start(query) >= Math.max(CHEAP_FRACTION, start(CoveringQuery.coreOf(query)) / LEADS);
+    }
+
+    /** The part of its table that the most selective atom has. */
+    private double start(ReductionPlan plan) {
+        return plan.atoms().stream()
+                .limit(plan.atoms().size() - plan.lookups().size())
+                .mapToDouble(selectivity)
+                .min()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,49 @@
+package hypercube.core.reduce;
+
+import hypercube.core.tile.ColumnarRows;
+import hypercube.core.tile.RangeFilter;
+import hypercube.core.tile.RowSets;
+import hypercube.core.tile.WordColumn;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToDoubleFunction;
+
+/** Tells from a sample of each table about what part of it passes an atom's own filters. Any thread may ask. */
+public final class SampledSelectivity implements ToDoubleFunction<ReductionPlan.Relation> {
+    private final List<ColumnarRows> samples;
+    private final Map<Long, long[]> passing = new ConcurrentHashMap<>();
+
+    /** @param samples by table */
+    public SampledSelectivity(List<ColumnarRows> samples) {
+        this.samples = samples;
+    }
+
+    @Override
+    public double applyAsDouble(ReductionPlan.Relation atom) {
+        ColumnarRows sample = samples.get(atom.table());
+        long[] rows = RowSets.all(sample.size());
+        for (RangeFilter range : atom.ranges()) {
+            rows = range.keep(sample, rows);
+        }
+        for (RowPredicate predicate : atom.predicates()) {
+            long[] own = passing.computeIfAbsent(predicate.id(), id -> evaluate(predicate, sample));
+            rows = RowSets.keep(rows, row -> RowSets.has(own, row));
+        }
+        return RowSets.count(rows) / Math.max(1.0, sample.size());
+    }
+
+    /** A predicate that raises an error without its guards is taken to pass every row. */
+    private static long[] evaluate(RowPredicate predicate, ColumnarRows sample) {
+        var columns = Arrays.stream(predicate.columns())
+                .mapToObj(column -> sample.columns()[column])
+                .toArray(WordColumn[]::new);
+        try {
+            var test = predicate.compile().apply(new ColumnarRows(sample.size(), columns));
+            return RowSets.keep(RowSets.all(sample.size()), test);
+        } catch (RuntimeException raised) {
+            return RowSets.all(sample.size());
+        }
+    }
+}
