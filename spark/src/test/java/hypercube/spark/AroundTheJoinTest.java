@@ -142,6 +142,16 @@ class AroundTheJoinTest {
         assertEquals(1, outcome.fallbacks().size(), outcome.fallbacks()::toString);
     }
 
+    /** Spark gives each reader its own copy of the VALUES, and on a cluster each LIMIT could keep other rows. */
+    @Test
+    void equalLimitsOverValuesAreComputedOnce() {
+        var query = """
+                WITH top AS (SELECT id FROM VALUES (1, 0, 7), (2, 0, 7), (3, 0, 7) t(id, tie, unread) ORDER BY tie LIMIT 2)
+                SELECT * FROM top a JOIN top b USING (id)""";
+        var optimised = spark.sql(query).queryExecution().optimizedPlan().toString();
+        assertTrue(optimised.contains("computed once"), optimised);
+    }
+
     private String plan(String query) {
         return spark.sql(query).queryExecution().executedPlan().toString();
     }

@@ -32,20 +32,12 @@ private[spark] object PlanEquivalence {
 
   /**
    * Each copy of a plan has columns of its own, so they are named by their place among what an operator reads. VALUES
-   * must be the very same rows, since Spark's equality of rows overlooks the sign of a zero.
+   * are taken as text, since Spark's equality of rows overlooks the sign of a zero.
    */
   private def operands(plan: LogicalPlan): Seq[Any] = plan.collectWithSubqueries {
-    case local: LocalRelation => new IdentityKey(local.data)
+    case local: LocalRelation => local.data.map(_.toString)
     case node =>
       val read = (node.children ++ node.subqueries :+ node).flatMap(_.output).map(_.exprId)
       node.expressions.map(operands(_, read.indexOf(_)))
-  }
-
-  private final class IdentityKey(val value: AnyRef) {
-    override def hashCode: Int = System.identityHashCode(value)
-
-    override def equals(other: Any): Boolean = PartialFunction.cond(other) { case key: IdentityKey =>
-      key.value eq value
-    }
   }
 }
