@@ -60,7 +60,7 @@ record BlockCheck(Engines engines, Query query) implements Check {
                         .filter(expected -> agree(answer, expected))
                         .isEmpty()) {
             traits.add(DECIDED_BY_SPARK);
-            var expected = engines.askStockSpark(query.unlimitedSql());
+            var expected = sparksAnswer(traits);
             if (!agree(answer, expected)) return new Failed("wrong answer", answer.against(expected));
         }
         if (!outcome.fallbacks().stream().allMatch(query::mayLeaveToSpark)) {
@@ -91,6 +91,30 @@ record BlockCheck(Engines engines, Query query) implements Check {
                         && !SparksPlan.of(engines, query).sortsAJoin();
     }
 
+    /**
+     * Spark may overflow on a tuple that another condition rejects, and that the engine never forms. Such a tuple is
+     * in no answer, so Spark must give the same rows when its arithmetic wraps around instead.
+     */
+    private Answer sparksAnswer(List<String> traits) {
+        try {
+            return engines.askStockSpark(query.unlimitedSql());
+        } catch (Exception raised) {
+            var settings = engines.stock.conf();
+            if (!isArithmetic(raised) || settings.get(Case.ANSI).equals("false")) throw raised;
+            traits.add(Excuse.ORACLE_OVERFLOWS.words);
+            settings.set(Case.ANSI, false);
+            try {
+                return engines.askStockSpark(query.unlimitedSql());
+            } finally {
+                settings.unset(Case.ANSI);
+            }
+        }
+    }
+
+    private static boolean isArithmetic(Exception raised) {
+        return ExceptionUtils.indexOfType(raised, ArithmeticException.class) >= 0;
+    }
+
     private boolean agree(Answer answer, Answer unlimited) {
         int limited = Math.min(Query.LIMIT, unlimited.rows().size());
         return switch (query.form()) {
@@ -108,7 +132,7 @@ record BlockCheck(Engines engines, Query query) implements Check {
                 engines.askStockSpark(sql);
                 return false;
             } catch (Exception raised) {
-                return ExceptionUtils.indexOfType(raised, ArithmeticException.class) >= 0;
+                return isArithmetic(raised);
             }
         });
     }

@@ -23,8 +23,13 @@ record SparksPlan(LogicalPlan root) {
                 .anyMatch(SparksPlan::joins);
     }
 
+    /** In the query itself, or in any of its scalar subqueries. */
     boolean limitsAJoin() {
-        return find(LocalLimit.class::isInstance).anyMatch(SparksPlan::joins);
+        var subqueries =
+                CollectionConverters.asJava(root.subqueriesAll()).stream().map(SparksPlan::new);
+        return Stream.concat(Stream.of(this), subqueries)
+                .flatMap(plan -> plan.find(LocalLimit.class::isInstance))
+                .anyMatch(SparksPlan::joins);
     }
 
     boolean sortsAJoin() {
