@@ -26,6 +26,9 @@ private[spark] object ShuffleBeforeRereadingJoin extends Rule[SparkPlan] {
   private def shuffled(plan: SparkPlan): SparkPlan = plan match {
     case _ if !streamsFromCube(plan) => plan
     case _: TakeOrderedAndProjectExec => ShuffleExchangeExec(SinglePartition, plan)
+    // Spark has left out the exchanges above a single cell, so its rows must stay together.
+    case _ if isCubeOutput(plan) && plan.outputPartitioning == SinglePartition =>
+      ShuffleExchangeExec(SinglePartition, plan)
     case _ if isCubeOutput(plan) =>
       val keys = Literal(0) +: plan.output.filter(column => RowOrdering.isOrderable(column.dataType))
       ShuffleExchangeExec(HashPartitioning(keys, conf.numShufflePartitions), plan, REBALANCE_PARTITIONS_BY_COL)
