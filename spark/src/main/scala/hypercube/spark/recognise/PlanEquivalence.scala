@@ -1,6 +1,6 @@
 package hypercube.spark.recognise
 
-import org.apache.spark.sql.catalyst.expressions.{Attribute, ExprId, Expression, Literal}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, BoundReference, ExprId, Expression, Literal}
 import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
 
 /**
@@ -26,6 +26,7 @@ private[spark] object PlanEquivalence {
   /** Constants are taken as text, since Spark's 0.0 and -0.0 are equal. */
   private def operands(expression: Expression, name: ExprId => Any): Seq[Any] = expression.collect {
     case column: Attribute => name(column.exprId)
+    case column: BoundReference => column.ordinal
     case constant: Literal => constant.toString
     case operator => operator.nodeName -> operator.children.size
   }
