@@ -81,7 +81,7 @@ final class TableJoinGraph private (val block: MultiJoin, val atoms: Map[Int, Ta
       TableRead.rebound(test, ordinalOf(atom, _)).exists(read.predicates.contains)
     }
     val tested =
-      (test: Expression) => paths(atom).filters.exists(PlanEquivalence.holds(_, test)) && TableRead.isBuiltIn(test)
+      (test: Expression) => paths(atom).filters.exists(PlanEquivalence.holds(_, test)) && TableRead.isQuick(test)
     val computedBySpark = between.toSeq.flatMap(_.flatMap(_.expressions)).flatMap(FlattenedJoins.conjuncts)
     (untested ++ selection.columns.flatMap(column => TableJoinGraph.partsOf(column.value)) ++
       computedBySpark.filterNot(tested)).forall(FlattenedJoins.cannotFail)

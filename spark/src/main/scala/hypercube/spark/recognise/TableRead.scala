@@ -1,9 +1,10 @@
 package hypercube.spark.recognise
 
 import hypercube.core.tile.RangeFilter
-import hypercube.spark.codegen.AtomFilters
-import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression, UserDefinedExpression}
+import hypercube.spark.codegen.{AtomFilters, WordTypes}
+import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.objects.InvokeLike
+import org.apache.spark.sql.types.DecimalType
 
 /**
  * The rows and columns of a table that one atom can need. Columns are numbered as in the [[TableSnapshot]].
@@ -26,7 +27,7 @@ final case class TableRead(
     val more = (filters.stated ++ filters.derived).flatMap { range =>
       ordinalOf(range.column).map(new RangeFilter(_, range.low, range.high))
     }
-    val tests = filters.residual.toSeq.flatMap(FlattenedJoins.conjuncts).filter(TableRead.isBuiltIn)
+    val tests = filters.residual.toSeq.flatMap(FlattenedJoins.conjuncts).filter(TableRead.isQuick)
     copy(
       ranges = (ranges ++ more).groupMapReduce(_.column)(identity)(_.and(_)).values.toSeq.sortBy(_.column),
       predicates = predicates ++ tests.flatMap(TableRead.rebound(_, ordinalOf))
@@ -48,9 +49,19 @@ object TableRead {
     }
   }
 
-  /** A user's function may take any time, and must not hold up the threads that all queries' reductions share. */
-  def isBuiltIn(expression: Expression): Boolean =
-    !expression.exists(part => part.isInstanceOf[UserDefinedExpression] || part.isInstanceOf[InvokeLike])
+  /**
+   * Whether a row takes little time and memory, whatever the constants are. All queries' reductions share a few threads,
+   * and nothing can stop one of those inside a user's function, a regular expression or a loop over an array.
+   */
+  def isQuick(expression: Expression): Boolean = !expression.exists {
+    case _: UserDefinedExpression | _: InvokeLike => true
+    case rounding: RoundBase =>
+      !PartialFunction.cond(rounding.right) { case IntegerLiteral(scale) => scale.toLong.abs <= DecimalType.MAX_SCALE }
+    case _: LeafExpression | _: BinaryComparison | _: In | _: InSet | _: IsNull | _: IsNotNull | _: Cast => false
+    case _: ConditionalExpression | _: StringPredicate | _: Substring | _: Upper | _: Lower | _: Length => false
+    case other =>
+      !(other +: other.children).map(_.dataType).forall(kind => WordTypes.hold(kind) || kind.isInstanceOf[DecimalType])
+  }
 
   /** The expression over other numbers for its columns, if each has one. */
   def rebound(expression: Expression, ordinalOf: Int => Option[Int]): Option[Expression] =
