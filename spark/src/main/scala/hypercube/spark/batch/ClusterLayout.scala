@@ -32,8 +32,10 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   /** None unless it is built and whole. */
   def ready: Option[LayoutGeneration] = synchronized(current).flatMap(built).filterNot(_.isLost)
 
-  /** Whether a query that can do without it may wait for it. After it could not be built, none does for a while. */
-  def isWorthAwaiting: Boolean = synchronized(!isRetired) && restsUntil.isOverdue()
+  /** Whether a query that can do without it may wait for it. For a while after it has failed or retired, none does. */
+  def isWorthAwaiting: Boolean = restsUntil.isOverdue()
+
+  def isInUse: Boolean = synchronized(users > 0)
 
   /** Starts to build it if need be. It fails only after several tries. */
   def generation(): CompletableFuture[LayoutGeneration] = synchronized {
@@ -50,7 +52,13 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   }
 
   /** Frees its memory once nobody uses it. */
-  def retire(): Unit = change { isRetired = true }
+  def retire(): Unit = change {
+    isRetired = true
+    restsUntil = ClusterLayout.Rest.fromNow
+  }
+
+  /** Lets it stay in memory between queries again. */
+  def reinstate(): Unit = synchronized { isRetired = false }
 
   /** Equal for filters that pass the same rows, as long as they are in use. */
   def predicateId(table: Int, condition: Expression, settings: SessionSettings): Long = predicateIds.synchronized {

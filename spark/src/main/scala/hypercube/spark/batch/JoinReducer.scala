@@ -6,6 +6,7 @@ import scala.annotation.tailrec
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
+import scala.util.Using
 import scala.util.control.NonFatal
 
 import hypercube.core.reduce._
@@ -37,7 +38,7 @@ private final class JoinReducer(
     for {
       layout <- layoutFor(cube.block)
       join <- JoinReducer.read(session, cube, above)(layout.definition.indexOf(_).isDefined).toRight(None)
-      reduced <- reduce(join, layout, JoinReducer.Tries)
+      reduced <- Using.resource(layout.use())(_ => reduce(join, layout, JoinReducer.Tries))
     } yield reduced
   } catch {
     case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
@@ -48,7 +49,11 @@ private final class JoinReducer(
     case Some(own) =>
       var chosen: Either[String, ClusterLayout] = null
       listener.heldBack { chosen = own.layout(choose) }
-      chosen.left.map(Some(_)).filterOrElse(_.isWorthAwaiting, Some("the batch's layout could not be kept"))
+      chosen
+        .filterOrElse(_.isWorthAwaiting, "the batch's layout could not be kept")
+        .filterOrElse(cache.keep, "other batches are using the memory for layouts")
+        .left
+        .map(Some(_))
     case None =>
       cache
         .readyFor(block.sources.flatMap(source => TableSnapshot.of(RowPath.of(source.plan).leaf)).toSet)

@@ -23,11 +23,12 @@ private final case class ClusterSize(executors: Int, cores: Int, executorBytes: 
   def workingBytes: Long = layoutBytes / 2
 }
 
-/** A driver's layouts, and the batches that want them. The layout that was wanted longest ago makes room for a new one. */
+/** A driver's layouts, and the batches that want them. */
 private final class LayoutCache private (private val runtime: DriverRuntime) {
   private val batches = new WeakHashMap[SparkSession, Batch]
   private val designing = new ReentrantLock
   @volatile private var layouts = List.empty[ClusterLayout]
+  @volatile private var capacityBytes = 0L
 
   def batchOf(session: SparkSession): Option[Batch] = batches.synchronized(Option(batches.get(session)))
 
@@ -48,14 +49,33 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
     designing.lockInterruptibly()
     try {
       val cluster = clusterSize
+      capacityBytes = cluster.layoutBytes
       val known = layouts.find { layout =>
         wanted.forall(copies => layout.definition.tables.exists(_.copies.serves(copies))) &&
         conf.shards.forall(_ == layout.definition.spec.shards)
       }
       val layout = known.toRight(()).left.flatMap(_ => design(session, wanted, cluster, conf))
-      layout.foreach(keep(_, cluster))
+      layout.foreach(keep)
       layout
     } finally designing.unlock()
+  }
+
+  /**
+   * Whether the layout has a place in memory. Those that were wanted longest ago make room for it, but none that a query
+   * is using, so that one batch cannot take the layout from under another.
+   */
+  def keep(wanted: ClusterLayout): Boolean = synchronized {
+    val (used, idle) = layouts.filter(_ ne wanted).partition(_.isInUse)
+    val all = wanted :: used ::: idle
+    val fitting = all.map(_.definition.bytes).scanLeft(0L)(_ + _).tail.count(_ <= capacityBytes)
+    val (kept, dropped) = all.splitAt(fitting.min(LayoutCache.MostLayouts).max(1))
+    val hasRoom = kept.size > used.size
+    if (hasRoom) {
+      layouts = kept
+      wanted.reinstate()
+      dropped.foreach(_.retire())
+    }
+    layouts.contains(wanted)
   }
 
   private def design(session: SparkSession, wanted: Seq[TableCopies], cluster: ClusterSize, conf: HypercubeConf) =
@@ -68,14 +88,6 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
         f"a layout of the batch's tables would take ${definition.bytes}%,d bytes, and ${cluster.layoutBytes}%,d can be spared"
       )
     }
-
-  private def keep(newest: ClusterLayout, cluster: ClusterSize): Unit = {
-    val all = newest :: layouts.filter(_ ne newest)
-    val fitting = all.map(_.definition.bytes).scanLeft(0L)(_ + _).tail.count(_ <= cluster.layoutBytes)
-    val (kept, dropped) = all.splitAt(fitting.min(LayoutCache.MostLayouts).max(1))
-    layouts = kept
-    dropped.foreach(_.retire())
-  }
 
   private def clusterSize: ClusterSize = {
     val memory = runtime.greetExecutors()
