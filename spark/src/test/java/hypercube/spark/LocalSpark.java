@@ -48,7 +48,7 @@ public final class LocalSpark {
         return sessionWith(extensions, beside);
     }
 
-    private static SparkSession sessionWith(SparkSessionExtensions extensions, SparkSession beside) {
+    static SparkSession sessionWith(SparkSessionExtensions extensions, SparkSession beside) {
         return new org.apache.spark.sql.classic.SparkSession(
                 beside.sparkContext(),
                 Option.apply(beside.sharedState()),

@@ -1,0 +1,96 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.spark.fuzz.Snapshots;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.SparkSessionExtensions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reduction must change no answer, whatever lies around its join and whichever other queries share its layout. */
+class ReducedQueriesTest {
+    private static final String HOPS = "t a JOIN t b ON a.dst = b.src AND a.id < b.id";
+    private static final String COUNT = "SELECT count(*) FROM " + HOPS;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT r.id, count(*) FROM %s LEFT JOIN range(3) r ON a.id + b.id > r.id * 100 GROUP BY r.id",
+                "SELECT a.id, b.id, r.id FROM %s LEFT JOIN t m ON m.src = a.src LEFT JOIN range(3) r ON m.id > r.id"
+            })
+    void aSingleCellStaysOnePartitionBelowANestedLoop(String query) {
+        var sql = query.formatted(HOPS);
+        var spark = batch(LocalSpark.session(), sql);
+        reduced(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+    }
+
+    @Test
+    void filtersThatAddDoublesInAnotherOrderAreNotShared() {
+        var none = COUNT + " WHERE a.large + a.small + a.opposite > 0.5";
+        var all = COUNT + " WHERE a.large + a.opposite + a.small > 0.5";
+        var extensions = new SparkSessionExtensions();
+        new HypercubeExtension().apply(extensions);
+        var spark = batch(LocalSpark.sessionWith(extensions, LocalSpark.session()), none, all);
+        reduced(spark, none).assertAnswer(new Answer(List.of("0")));
+        reduced(spark, all).assertAnswer(Outcome.pairwise(spark, COUNT));
+    }
+
+    /** Nothing could stop them there, and the threads are those of every query's reduction. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "a.name RLIKE '^(n+)+7$'",
+                "length(repeat(a.name, 2)) < 5",
+                "exists(sequence(0, a.id), n -> n = 190)",
+                "round(a.small / (a.id + 1), 200) > 0.1"
+            })
+    void filtersThatMayTakeAnyTimeAreLeftToTasks(String filter) {
+        var sql = COUNT + " WHERE " + filter;
+        var spark = batch(LocalSpark.session(Map.of("spark.hypercube.eager", true)), sql);
+        var filtered = reduced(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        assertEquals(survivors(reduced(spark, COUNT)), survivors(filtered));
+    }
+
+    @Test
+    void otherBatchesDoNotEvictALayoutThatIsInUse() {
+        var night = batch(LocalSpark.session(), COUNT);
+        try (var running = Hypercube.scope(night)) {
+            reduced(night, COUNT);
+            for (int others = 0; others < 3; others++) {
+                Outcome.of(batch(LocalSpark.session(), COUNT), COUNT);
+            }
+        }
+        assertEquals(0, reduced(night, COUNT).report().layoutRows());
+    }
+
+    /** Gives the session a table of its own, and has it expect the queries. */
+    private static SparkSession batch(SparkSession spark, String... queries) {
+        var rows = spark.sql("""
+                SELECT id, id % 50 AS src, id * 7 % 60 AS dst, 'n' || id AS name,
+                    1e16d AS large, 1d AS small, -1e16d AS opposite
+                FROM range(200)""");
+        Snapshots.hold(rows, 2).createOrReplaceTempView("t");
+        Stream.of(queries).map(spark::sql).forEach(Hypercube::expect);
+        return spark;
+    }
+
+    private static Outcome reduced(SparkSession spark, String sql) {
+        var outcome = Outcome.of(spark, sql);
+        assertTrue(survivors(outcome) >= 0, outcome.report().estimate().text());
+        return outcome;
+    }
+
+    /** Below 0 if the query was not reduced. */
+    private static int survivors(Outcome outcome) {
+        var note = Pattern.compile("over the layout leave (\\d+) ")
+                .matcher(outcome.report().estimate().text());
+        return note.find() ? Integer.parseInt(note.group(1)) : -1;
+    }
+}
