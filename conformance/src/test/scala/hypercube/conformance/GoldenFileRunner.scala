@@ -3,7 +3,7 @@ package hypercube.conformance
 import java.nio.file.{Files, Path}
 
 import hypercube.spark.HypercubeExtension
-import org.apache.spark.sql.{classic, SQLQueryTestSuite, SparkSession}
+import org.apache.spark.sql.{classic, SQLQueryTestSuite, SparkSession, SparkSessionExtensions}
 
 /** One run of a file: with one kind of UDF if it uses UDFs, and with one of the combinations of settings that it lists. */
 private final case class FileVariant(file: String, testCase: String, settings: Seq[(String, String)]) {
@@ -14,18 +14,23 @@ private final case class FileVariant(file: String, testCase: String, settings: S
  * Spark's own harness for its SQL test files, which knows their tables, imports, settings and UDFs. Only the comparison
  * with the golden results is ours. A runner serves one thread, and has a catalog of its own, so several can share a cluster.
  */
-private final class GoldenFileRunner(folder: Path, withExtension: Boolean, counts: JoinCounts)
+private final class GoldenFileRunner(folder: Path, withExtension: Boolean, counts: JoinCounts, plans: StockPlanCheck)
     extends SQLQueryTestSuite {
   private var results = Seq.empty[StatementResult]
 
-  override protected implicit lazy val spark: classic.SparkSession = {
+  override protected implicit lazy val spark: classic.SparkSession =
+    session(if (withExtension) new HypercubeExtension else _ => ())
+
+  private lazy val stock = session(_ => ())
+
+  private def session(extension: SparkSessionExtensions => Unit): classic.SparkSession = {
     // The harness masks a warehouse's path only as far as a folder that has the harness's name.
     val warehouse = Files.createTempDirectory(folder, "warehouse")
     classic.SparkSession
       .builder()
       .config(sparkConf.getAll.filter { case (name, _) => name.matches("spark.(sql|test)\\..*") }.toMap[String, Any])
       .config("spark.sql.warehouse.dir", warehouse.resolve(getClass.getCanonicalName).toString)
-      .withExtensions(if (withExtension) new HypercubeExtension else _ => ())
+      .withExtensions(extension)
       .create()
   }
 
@@ -63,8 +68,12 @@ private final class GoldenFileRunner(folder: Path, withExtension: Boolean, count
     }
   }
 
-  override protected def getNormalizedQueryExecutionResult(session: SparkSession, sql: String): (String, Seq[String]) =
+  override protected def getNormalizedQueryExecutionResult(
+      session: SparkSession,
+      sql: String): (String, Seq[String]) = {
+    if (withExtension) plans.check(session.asInstanceOf[classic.SparkSession], stock, sql)
     counts.during(session)(super.getNormalizedQueryExecutionResult(session, sql))
+  }
 
   override protected def testFile(name: String): String = TestCluster.SparkResources.resolve(name).toString
 

@@ -53,8 +53,8 @@ class SparkSqlFilesTest {
   def withoutTheExtension(@TempDir folder: Path): Stream[DynamicTest] = tests(folder, withExtension = false)
 
   private def tests(folder: Path, withExtension: Boolean): Stream[DynamicTest] = {
-    val counts = new JoinCounts
-    val runner = ThreadLocal.withInitial(() => new GoldenFileRunner(folder, withExtension, counts))
+    val (counts, plans) = (new JoinCounts, new StockPlanCheck)
+    val runner = ThreadLocal.withInitial(() => new GoldenFileRunner(folder, withExtension, counts, plans))
     val variants = runner.get.variants.filter(variant => chosen.matches(variant.file))
     val passed = new ConcurrentLinkedQueue[FileVariant]
 
@@ -72,9 +72,19 @@ class SparkSqlFilesTest {
       if (withExtension) assertTrue(counts.isEmpty || counts.fractionInCube >= 0.5, counts.toString)
     }
 
+    def comparePlans(): Unit = if (withExtension) {
+      println(s"${plans.count} queries without a block were planned with the extension and without.")
+      assertTrue(plans.count > 0)
+      assertTrue(
+        plans.failures.isEmpty,
+        () => plans.failures.mkString(s"${plans.failures.size} plans differ:\n", "\n", ""))
+    }
+
     Stream.concat(
       cluster.tests(variants.map(variant => variant.toString -> (() => check(variant)))),
-      Stream.of(dynamicTest("most inner joins ran in the cube", () => summarise()))
+      Stream.of(
+        dynamicTest("most inner joins ran in the cube", () => summarise()),
+        dynamicTest("every other query has Spark's own plan", () => comparePlans()))
     )
   }
 
