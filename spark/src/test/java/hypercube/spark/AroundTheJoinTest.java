@@ -9,8 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -105,6 +107,30 @@ class AroundTheJoinTest {
         assertReadsOneAccountOnly("""
                 WITH s AS (SELECT *, lag(amount) OVER (PARTITION BY src ORDER BY seen(transfer_id)) previous FROM %s)
                 SELECT transfer_id, previous, (SELECT count(*) FROM s) FROM s WHERE src = %%s""".formatted(transfers));
+    }
+
+    /** Each has a part that would be stored, sorted or rewritten beside a block. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM hinted p LEFT JOIN hinted q USING (n)",
+                "WITH s AS (SELECT src, rand(1) r FROM transfers) SELECT * FROM s p LEFT JOIN s q USING (r)",
+                "WITH s AS (SELECT src FROM transfers LIMIT 9) SELECT * FROM s UNION ALL SELECT * FROM s",
+                "SELECT * FROM (SELECT * FROM accounts LIMIT 9) a"
+                        + " WHERE EXISTS (SELECT 1 FROM range(9) r WHERE r.id < a.risk_score HAVING count(*) > 1)",
+                "SELECT /*+ REPARTITION(3, r) */ * FROM (SELECT src, rand(1) r FROM transfers GROUP BY src)",
+                "SELECT input_file_name() FROM transfers JOIN range(9) ON id = src"
+            })
+    void aQueryWithoutABlockHasSparksOwnPlan(String query) {
+        spark.sql("CREATE TEMP VIEW hinted AS SELECT /*+ BROADCAST(a) */ src, monotonically_increasing_id() AS n"
+                + " FROM transfers JOIN accounts a ON account_id = src");
+        var analysed = spark.sql(query).queryExecution().analyzed();
+        var plans = Stream.of(LocalSpark.stockSession(spark), spark)
+                .map(session -> session.sessionState().executePlan(analysed, CommandExecutionMode.SKIP()))
+                .map(planned ->
+                        (planned.optimizedPlan() + "\n" + planned.executedPlan()).replaceAll("(#|id=)\\d+", "$1"))
+                .toList();
+        assertEquals(plans.get(0), plans.get(1));
     }
 
     /** Spark copies the subquery across the equality. */

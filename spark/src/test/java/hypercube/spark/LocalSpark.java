@@ -48,6 +48,13 @@ public final class LocalSpark {
         return sessionWith(extensions, beside);
     }
 
+    /** The same with the join, and without those mends. */
+    public static SparkSession sessionWithoutFixes(SparkSession beside) {
+        var extensions = new SparkSessionExtensions();
+        new HypercubeExtension().apply(extensions);
+        return sessionWith(extensions, beside);
+    }
+
     static SparkSession sessionWith(SparkSessionExtensions extensions, SparkSession beside) {
         return new org.apache.spark.sql.classic.SparkSession(
                 beside.sparkContext(),

@@ -30,6 +30,14 @@ class SparkFixesTest {
         assertEquals(plan(stock, query), plan(disabled, query));
     }
 
+    @ParameterizedTest
+    @CsvSource({"range(9), false", "range(9) JOIN range(9) USING (id), true"})
+    void theJoinAloneKeepsTheOrderOnlyUnderALimitAboveIt(String rows, boolean isMended) {
+        var query = "SELECT id, id %% 9 BETWEEN 1 AND 2 FROM (SELECT id FROM %s ORDER BY -id LIMIT 1)".formatted(rows);
+        var plan = plan(LocalSpark.sessionWithoutFixes(fixed), query);
+        assertEquals(isMended, plan.contains("TakeOrderedAndProject"), plan);
+    }
+
     /** Without the ids, which are drawn anew each time. */
     private static String plan(SparkSession session, String query) {
         var execution = session.sql(query).queryExecution();

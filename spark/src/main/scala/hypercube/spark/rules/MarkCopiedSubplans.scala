@@ -39,11 +39,10 @@ private[spark] final case class SubplanCopy(child: LogicalPlan)(val identity: An
 private[spark] object MarkCopiedSubplans extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = {
     val isEnabled = RecogniseMultiJoins.appliesTo(plan)
-    val needed = unmarking(plan) { copy =>
-      !isEnabled || !makesAChoice(copy.child) || plan
-        .collect { case other: SubplanCopy => other.identity }
-        .count(_ eq copy.identity) == 1
-    }
+    lazy val identities = plan.collect { case copy: SubplanCopy => copy.identity }
+    def isAlone(copy: SubplanCopy) = identities.count(_ eq copy.identity) == 1
+    // The table of rings() is marked before it is known whether it makes a choice, and whether Spark will copy it.
+    val needed = unmarking(plan)(copy => !isEnabled || isAlone(copy) || !makesAChoice(copy.child))
     if (isEnabled && choices(needed).size > 1 && needed.exists(isBlock)) marked(needed) else needed
   }
 

@@ -26,9 +26,8 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
     with PredicateHelper {
   override def apply(plan: LogicalPlan): LogicalPlan = {
     lazy val shared = shareMarked(markOuterRows(share(plan)))
-    if (RecogniseMultiJoins.appliesTo(plan) && !shared.fastEquals(plan) && RecogniseMultiJoins.findsABlock(shared))
-      shared
-    else unmarking(plan)(_ => true)
+    def isNeeded = !shared.fastEquals(plan) && RecogniseMultiJoins.findsABlock(shared)
+    if (RecogniseMultiJoins.appliesTo(plan) && isNeeded) shared else unmarking(plan)(_ => true)
   }
 
   /**
@@ -75,11 +74,10 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
       else Materialized(part.output, stored.getOrElseUpdate(key(part), new SharedSubplan(session, part)))
 
     /** Parts that draw random values must be the optimiser's own copies, which have the same column ids. */
-    private def key(part: LogicalPlan): Any =
-      if (part.deterministic) PlanEquivalence.key(normalised(part.transformUp { case cube: CubeJoin =>
-        cube.asWritten
-      }))
-      else part
+    private def key(part: LogicalPlan): Any = {
+      def written = part.transformUp { case cube: CubeJoin => cube.asWritten }
+      if (part.deterministic) PlanEquivalence.key(normalised(written)) else part
+    }
   }
 
   /** Spark copies the outer rows of some EXISTS and IN subqueries only after this rule has run. */
