@@ -156,6 +156,9 @@ A query with no block keeps Spark's plan, which `StockPlanCheck` holds for Spark
 still equivalent after optimisation are stored once. That costs no filter, since the copies have the same ones, and no order, since a LIMIT gives one partition.
 Equivalent windows outside a subquery are not shared, for fear of losing each reader's `row_number() <= n`.
 
+**A second one.** With `KeepOrderUnderLimit` confined to what lies above a block, a top-N *below* one gave the wrong row. An input is planned as
+a query of its own, and Spark sorts again after gathering only for a LIMIT that is not at a query's top. Such a part now gets an operator above it.
+
 **Errors under stacked blocks.** A block that meets an error in its input leaves its last join to Spark. A real error then came again in the
 input of the block above, which did the same, so n blocks met it 2^n times.
 

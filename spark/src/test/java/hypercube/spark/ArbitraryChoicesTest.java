@@ -140,6 +140,19 @@ class ArbitraryChoicesTest {
                 .assertAnswer(new Answer(List.of("200000")));
     }
 
+    /** A block's input is planned as a query of its own, and Spark plans a LIMIT at a query's top in another way. */
+    @Test
+    void anInputKeepsTheFirstRowsOfItsSortWithoutTheFixesForSpark() {
+        var session = LocalSpark.sessionWithoutFixes(spark);
+        session.conf().set("spark.sql.adaptive.coalescePartitions.enabled", false);
+        session.conf().set("spark.sql.shuffle.partitions", 32);
+        for (int run = 0; run < 3; run++) {
+            Outcome.of(session, """
+                    WITH top AS (SELECT id FROM range(0, 200000, 1, 16) ORDER BY -id LIMIT 1)
+                    SELECT * FROM (SELECT id, id % 9 BETWEEN 1 AND 2 FROM top) JOIN range(200000) USING (id)""").assertAnswer(new Answer(List.of("199999 | true")));
+        }
+    }
+
     /** Stored, the rows of such a WITH would lie in many partitions, and the LIMIT would take whichever came first. */
     @ParameterizedTest
     @ValueSource(strings = {"acc", "acc JOIN (SELECT id FROM acc) USING (id)"})

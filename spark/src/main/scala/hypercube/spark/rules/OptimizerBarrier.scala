@@ -8,7 +8,7 @@ import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
  * Gives its child's rows, and leaves no trace in the physical plan. Spark does not know the operator, so it pushes no
  * filter or computed column through it, and estimates no row count for it. Unread columns are still pruned.
  */
-private[spark] final case class OptimizerBarrier(child: LogicalPlan) extends UnaryNode {
+final case class OptimizerBarrier(child: LogicalPlan) extends UnaryNode {
   override def output: Seq[Attribute] = child.output
 
   override protected def withNewChildInternal(other: LogicalPlan): LogicalPlan = copy(child = other)

@@ -92,7 +92,8 @@ private[spark] final class ShareRandomValuesOverJoin(session: SparkSession) exte
 
   private def isSorted(rows: LogicalPlan): Boolean = rows match {
     case sort: Sort => sort.global
-    case _: Project | _: Filter | _: GlobalLimit | _: LocalLimit | _: Offset => isSorted(rows.children.head)
+    case _: Project | _: Filter | _: GlobalLimit | _: LocalLimit | _: Offset | _: OptimizerBarrier =>
+      isSorted(rows.children.head)
     case _ => false
   }
 

@@ -1,7 +1,9 @@
 package org.apache.spark.sql.hypercube
 
+import hypercube.spark.rules.OptimizerBarrier
 import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Exists, OuterReference}
 import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.trees.TreePattern.{LIMIT, OFFSET}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.QueryExecution
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
@@ -9,9 +11,12 @@ import org.apache.spark.sql.types.ObjectType
 
 object PlanInternals {
 
-  /** Hands a part of an analysed query back to Spark, to be optimised and planned by itself. */
+  /**
+   * Hands a part of an analysed query back to Spark, to be optimised and planned by itself. A LIMIT must not come to lie
+   * at its top, where Spark keeps the order of the sort below only for rows that are collected.
+   */
   def resume(session: SparkSession, part: LogicalPlan): QueryExecution = {
-    val aligned = withAlignedExists(part)
+    val aligned = withAlignedExists(if (part.containsAnyPattern(LIMIT, OFFSET)) OptimizerBarrier(part) else part)
     aligned.setAnalyzed()
     new QueryExecution(session, aligned, refreshPhaseEnabled = false)
   }
