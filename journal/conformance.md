@@ -53,3 +53,6 @@ All runs were cold, on a machine of 32 cores whose load average was between 50 a
 Spark's harness runs 332 of the 333 files and leaves one out itself. At `375d6de` **all 332 passed with the extension**, given the two
 exceptions, so the run without it was not finished; it had passed its first 198. Of the 24,066 statements, 1,579 ran 2,337 blocks in the cube.
 Spark ran 177 inner joins, all of which depend on a correlated subquery or a recursion, and 3,920 joins of other kinds.
+
+Once the rules had been [confined to queries with a block](meeting-spark.md#drawing-the-line), all 332 passed again, without the fixes for Spark.
+Each of the 13,794 queries that had no block got the same plan with the extension as without. Planning each query twice more took a sixth of the run.
