@@ -1,6 +1,5 @@
 package hypercube.store.catalog;
 
-import hypercube.store.table.ReaderSettings;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.table.SplitPlanner;
@@ -11,12 +10,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.paths.SparkPath;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.util.QuotingUtils;
-import org.apache.spark.sql.connector.expressions.aggregate.Aggregation;
 import org.apache.spark.sql.connector.read.Batch;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
@@ -25,18 +22,13 @@ import org.apache.spark.sql.connector.read.Statistics;
 import org.apache.spark.sql.connector.read.SupportsPushDownFilters;
 import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
 import org.apache.spark.sql.connector.read.SupportsReportStatistics;
-import org.apache.spark.sql.connector.read.VariantExtraction;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
-import org.apache.spark.sql.execution.datasources.v2.parquet.ParquetScan;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
-import org.apache.spark.sql.util.CaseInsensitiveStringMap;
-import scala.Option;
-import scala.collection.immutable.List$;
 import scala.collection.immutable.Map$;
 
 /**
@@ -140,23 +132,7 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
 
     @Override
     public PartitionReaderFactory createReaderFactory() {
-        SparkSession spark = SparkSession.active();
-        Configuration hadoop = spark.sessionState().newHadoopConf();
-        ReaderSettings.STRICT.forEach(hadoop::set);
-        // Only the reader is borrowed from this scan, so it needs no index of files.
-        return new ParquetScan(
-                        spark,
-                        hadoop,
-                        null,
-                        table.schema(),
-                        readSchema,
-                        new StructType(),
-                        hints.toArray(Filter[]::new),
-                        new CaseInsensitiveStringMap(ReaderSettings.STRICT),
-                        Option.<Aggregation>empty(),
-                        List$.MODULE$.empty(),
-                        List$.MODULE$.empty(),
-                        new VariantExtraction[0])
-                .createReaderFactory();
+        return ParquetReaderFactories.of(
+                SparkSession.active(), table.schema(), readSchema, hints.toArray(Filter[]::new));
     }
 }
