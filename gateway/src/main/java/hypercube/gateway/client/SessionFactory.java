@@ -17,6 +17,9 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.CatalystTypeConverters;
+import org.apache.spark.sql.catalyst.plans.logical.CommandResult;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** Opens a session that speaks the SQL of docs/sql.md, either in this process or at a gateway. */
 public final class SessionFactory {
@@ -54,16 +57,24 @@ public final class SessionFactory {
     /** Runs a statement with named arguments, in one round trip. */
     public static List<Row> call(SparkSession session, String sql, Map<String, ?> arguments) {
         return session instanceof org.apache.spark.sql.classic.SparkSession
-                ? asOneRequest(
-                        session,
-                        () -> session.sql(sql, Map.<String, Object>copyOf(arguments))
-                                .collectAsList())
+                ? asOneRequest(session, () -> rowsOf(session.sql(sql, Map.<String, Object>copyOf(arguments))))
                 : RemoteConnectClient.call(session, sql, arguments);
     }
 
     /** Runs any statement, and hands over its result with the schema. */
     public static <T> T read(SparkSession session, String sql, Function<Dataset<Row>, T> reader) {
         return asOneRequest(session, () -> reader.apply(session.sql(sql)));
+    }
+
+    /** A procedure has run once its call is analysed, so its answer need not be planned and executed like a query. */
+    private static List<Row> rowsOf(Dataset<Row> statement) {
+        if (!(statement.queryExecution().analyzed() instanceof CommandResult answer)) {
+            return statement.collectAsList();
+        }
+        var convert = CatalystTypeConverters.createToScalaConverter(answer.schema());
+        return CollectionConverters.asJava(answer.rows()).stream()
+                .map(row -> (Row) convert.apply(row))
+                .toList();
     }
 
     /** Does for an embedded session what a gateway does for each of its requests. */

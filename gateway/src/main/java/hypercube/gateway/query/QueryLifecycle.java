@@ -26,6 +26,7 @@ import org.apache.commons.lang3.math.NumberUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.util.CallSite;
 
 /** Takes one query through the gateway: it arrives, waits for workers and for its turn, runs, and ends. */
 public final class QueryLifecycle {
@@ -35,7 +36,13 @@ public final class QueryLifecycle {
 
     /** The local properties that make a thread's jobs a query's. */
     private static final List<String> JOB_PROPERTIES = List.of(
-            "spark.jobGroup.id", "spark.job.description", "spark.job.interruptOnCancel", POOL, ServerContext.CALLER);
+            "spark.jobGroup.id",
+            "spark.job.description",
+            "spark.job.interruptOnCancel",
+            POOL,
+            CallSite.SHORT_FORM(),
+            CallSite.LONG_FORM(),
+            ServerContext.CALLER);
 
     private final ServerContext serverContext;
     private final TrackedQuery query;
@@ -107,6 +114,9 @@ public final class QueryLifecycle {
         serverContext.audit().started(query);
         JOB_PROPERTIES.forEach(name -> outerProperties.put(name, spark.getLocalProperty(name)));
         spark.setJobGroup(jobGroup, request.group() + ": " + request.text(), true);
+        // Spark would otherwise walk the stack to name each RDD and job, and find only the gateway's own code.
+        spark.setLocalProperty(CallSite.SHORT_FORM(), request.action() + " " + request.id());
+        spark.setLocalProperty(CallSite.LONG_FORM(), "");
         spark.setLocalProperty(POOL, "share-" + pool);
         spark.setLocalProperty(ServerContext.CALLER, request.user().name());
         scope = Hypercube.scope(session);

@@ -25,6 +25,9 @@ public final class DriverSettings {
             Map.entry("spark.locality.wait.rack", "0"),
             // Sessions share a class loader, and so the code that Spark has generated.
             Map.entry("spark.sql.artifact.isolation.enabled", "false"),
+            // A night's queries have much of that code in common, and Spark's cache of 100 classes would forget it at
+            // once.
+            Map.entry("spark.sql.codegen.cache.maxEntries", "2000"),
             // Thousands of small queries: describe each briefly, remember few, and free their broadcasts soon.
             Map.entry("spark.sql.ui.explainMode", "simple"),
             Map.entry("spark.sql.ui.retainedExecutions", "200"),
