@@ -159,12 +159,18 @@ public final class BatchRunner {
         return Math.min(Math.max(cores, FEWEST_IN_FLIGHT) + waiting, MOST_IN_FLIGHT);
     }
 
+    /** Checking is work for the gateway's own cores, whose number is known only if it runs in this process. */
+    private int checksAtOnce() {
+        return Math.max(
+                CHECKS_AT_ONCE, gateways.isEmbedded() ? Runtime.getRuntime().availableProcessors() : 0);
+    }
+
     private List<PendingQuery> check(RetryingQueryRunner runner) {
         var names = new TreeSet<String>();
         batch.forEach(query -> names.add(query.name()));
         var tasks = new ConcurrentLinkedQueue<PendingQuery>();
         var checked = new AtomicInteger();
-        BackgroundThreads.forEach(batch, CHECKS_AT_ONCE, query -> {
+        BackgroundThreads.forEach(batch, checksAtOnce(), query -> {
             int number = checked.getAndIncrement();
             var inside = Optional.ofNullable(names.ceiling(query.name() + "/"))
                     .filter(name -> name.startsWith(query.name() + "/"));
