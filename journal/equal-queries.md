@@ -43,6 +43,10 @@ gateway streams one at a URL, so a huge result passes through that one machine, 
 Nobody gains access. All of a night's queries run with one user's rights, each is analysed with those rights, and `copy_result`
 holds both of its folders to the guard that `run` and `recall` use.
 
+At first a copy's run in `night.json` repeated the original's rows. The fault harness rejected that as soon as its nights had equal
+queries: an original had lost a worker and shuffled 1.17 times its estimate, and the copy claimed the same for a moment without any fault.
+A copy's run now counts no rows, and only its report keeps the original's ledger.
+
 ## What it does not do
 
 Equal queries wait for the first of them by name, and so take that analyst's turn. The audit log has the query that ran, and the copies

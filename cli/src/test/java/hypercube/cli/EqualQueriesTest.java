@@ -56,6 +56,9 @@ class EqualQueriesTest {
                         + report("cyd/renamed").get("physical_rows").asLong(),
                 night.get("physical_rows").asLong());
 
+        assertEquals("bob/paths", night.at("/queries/5/name").asText());
+        assertEquals(0, night.at("/queries/5/shuffled_rows").asLong());
+
         // A resumed night copies what it finds, and runs the query if that turns out to be damaged.
         remove("out/ada/paths");
         remove("out/bob/large");

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import hypercube.gateway.CodedFailure;
 
 /**
@@ -33,17 +34,20 @@ record QueryAttempt(
 
     /** @param error null if the run succeeded; it then took a millisecond at least, since no time at all means no end */
     QueryAttempt ended(JsonNode report, long epochMillis, CodedFailure error) {
+        String copiedFrom = report.path(ResultCopier.COPIED_FROM).textValue();
+        // A copy's report tells of another query's run, which has counted those rows already.
+        JsonNode rows = copiedFrom == null ? report : MissingNode.getInstance();
         return new QueryAttempt(
                 id,
                 gateway,
                 startedEpochMillis,
                 Math.max(epochMillis - startedEpochMillis, error == null ? 1 : 0) / 1e3,
                 report.path("seconds").path(0).asDouble(),
-                report.path("estimated_rows").asLong(),
-                report.path("shuffled_rows").asLong(),
-                report.path("physical_rows").asLong(),
-                report.path("other_rows").asLong(),
-                report.path(ResultCopier.COPIED_FROM).textValue(),
+                rows.path("estimated_rows").asLong(),
+                rows.path("shuffled_rows").asLong(),
+                rows.path("physical_rows").asLong(),
+                rows.path("other_rows").asLong(),
+                copiedFrom,
                 error);
     }
 
