@@ -82,12 +82,8 @@ def print_coverage(histories):
         if query.sent["name"] in workload.COMPOUND
     )
     print("compound queries completed:", ", ".join(f"{compound[name]} {name}" for name in workload.COMPOUND))
-    shared = sum(
-        bool(run.get("shuffled_rows") and not run.get("physical_rows"))
-        for history in histories
-        for *_, run in estimates.night_runs(history)
-    )
-    print(f"{shared} of the nights' queries were served by a round that another led")
+    copied = sum("copied_from" in run for history in histories for *_, run in estimates.night_runs(history))
+    print(f"{copied} of the nights' results were copied from an equal query's")
     overflowed = [
         any(fault.struck <= query.ended and query.began <= fault.healed for fault in history.faults)
         for history in histories

@@ -100,8 +100,10 @@ class Traffic:
         queries = self.recorder.folder / "nights" / name
         compound = random.Random(name).sample(sorted(workload.COMPOUND), 2)
         for place, query in enumerate(dice.sample(sorted(workload.QUERIES), 4) + sorted(workload.KIN) + compound):
-            (queries / f"analyst-{place % 2}").mkdir(parents=True, exist_ok=True)
-            (queries / f"analyst-{place % 2}" / f"{query}.sql").write_text(workload.sql(query))
+            # A third analyst asks everything again, so that results are also copied while faults strike.
+            for analyst, comment in ((f"analyst-{place % 2}", ""), ("analyst-2", "-- again\n")):
+                (queries / analyst).mkdir(parents=True, exist_ok=True)
+                (queries / analyst / f"{query}.sql").write_text(comment + workload.sql(query))
         deadline = time.time() + 2 * HANG_SECONDS
         memory = self._memory(name)
         while not self.command_line.night(name, queries, memory).complete and time.time() < deadline:
