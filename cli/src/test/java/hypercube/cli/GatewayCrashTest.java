@@ -87,8 +87,8 @@ class GatewayCrashTest {
             terminal.write("batch/slow" + query + ".sql", SLOW.formatted(query));
         }
 
-        // Sharing would have the query optimised, and so crash, before any other has begun.
-        JsonNode night = terminal.run("night", "batch", "--out", "out", "--no-share", "--json")
+        // Reduction would have the query optimised, and so crash, before any other has begun.
+        JsonNode night = terminal.run("night", "batch", "--out", "out", "--no-reduce", "--json")
                 .with(1)
                 .json();
         var outcomes = new HashMap<String, String>();
