@@ -83,6 +83,7 @@ final class CandidateRows {
         count = 0;
         append(groups.start(groups.ordinary() + heavy), groups.end(groups.ordinary() + heavy));
         applyFilter();
+        ends[0] = count;
     }
 
     /** Drops the rows that have no bit left in {@code kept}, and makes that the mask of the others. */

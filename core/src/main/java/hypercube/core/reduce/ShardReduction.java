@@ -162,6 +162,8 @@ final class ShardReduction {
                 for (CandidateRows rows : candidates) {
                     rows.takeHeavy(key);
                 }
+                // Each of these rows also meets about as many in every other shard.
+                pairs += matchingPairs(candidates, 1) * layout.spec().shards();
                 collect(candidates, results);
             }
         }
