@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
  */
 public final class CoveringQuery {
     /** Equal for similar queries. */
-    record Form(int table, List<List<AtomCopy>> links, Set<List<Integer>> limits, Set<List<Integer>> bounds) {}
+    record Form(
+            int table, int atoms, List<List<AtomCopy>> links, Set<List<Integer>> limits, Set<List<Integer>> bounds) {}
 
     private final ReductionPlan plan;
     private final Form form;
@@ -58,7 +59,6 @@ public final class CoveringQuery {
         int[] atoms = coreAtoms(query);
         ReductionPlan core = coreOf(query);
         boolean isImplied = formOf(core).equals(form)
-                && core.atoms().size() == plan.atoms().size()
                 && IntStream.range(0, core.atoms().size())
                         .allMatch(atom ->
                                 implies(core.atoms().get(atom), plan.atoms().get(atom)))
@@ -124,7 +124,7 @@ public final class CoveringQuery {
                                 range.high() < Long.MAX_VALUE ? 1 : 0)))
                 .collect(Collectors.toSet());
         var bounds = core.bounds().stream().map(CoveringQuery::columnsOf).collect(Collectors.toSet());
-        return new Form(core.atoms().get(0).table(), core.links(), limits, bounds);
+        return new Form(core.atoms().get(0).table(), core.atoms().size(), core.links(), limits, bounds);
     }
 
     private static List<Integer> columnsOf(InequalityBound bound) {
