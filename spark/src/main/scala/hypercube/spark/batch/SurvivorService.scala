@@ -26,9 +26,11 @@ private final class SurvivorService(reduction: Reduction, first: ReductionRun, c
   /** Rows that tasks fetch outside the estimate are counted for this listener. */
   def reportTo(query: QueryListener): Unit = synchronized { listener = Some(query) }
 
+  /** It forgets the listener too, which may refer to the plan whose end frees this service. */
   def release(): Unit = {
     synchronized {
       latest = None
+      listener = None
       losses = 0
     }
     reduction.release()
