@@ -4,10 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fuzz.Snapshots;
+import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.junit.jupiter.api.Test;
@@ -68,6 +71,46 @@ class ReducedQueriesTest {
             }
         }
         assertEquals(0, reduced(night, COUNT).report().layoutRows());
+    }
+
+    @Test
+    void queriesThatDifferOnlyInAnUnlinkedTableShareNoCover() {
+        var longer = COUNT + " JOIN t c ON c.id + 1 = a.id";
+        var settings = Map.of("spark.hypercube.eager", true, "spark.hypercube.share", true);
+        var spark = batch(LocalSpark.session(settings), longer, COUNT);
+        reduced(spark, COUNT).assertAnswer(Outcome.pairwise(spark, COUNT));
+        reduced(spark, longer).assertAnswer(Outcome.pairwise(spark, longer));
+    }
+
+    @Test
+    void theManyPairsOfAHeavyKeyAreNotLeftToOneTask() {
+        var spark = LocalSpark.session(Map.of("spark.hypercube.eager", true, "spark.hypercube.shards", 4));
+        Snapshots.hold(spark.sql("SELECT id % 2 AS src, id % 2 AS dst FROM range(30000)"), 2)
+                .createOrReplaceTempView("t");
+        var query = spark.sql("SELECT count(*) FROM t a JOIN t b ON a.dst = b.src");
+        Hypercube.expect(query);
+        Outcome.of(spark, () -> query).assertAnswer(new Answer(List.of("450000000")));
+        var plan = query.queryExecution().executedPlan().toString();
+        assertTrue(plan.contains("Exchange"), plan);
+    }
+
+    @Test
+    void aFinishedQueryIsNotKeptAliveByItsWatcher() throws Exception {
+        var spark = batch(LocalSpark.session(), COUNT);
+        var plan = runWatched(spark.sql(COUNT));
+        Eventually.holds("the plan was collected", () -> {
+            // Spark and the engine each remember a session's latest queries.
+            reduced(spark, COUNT);
+            System.gc();
+            return plan.get() == null;
+        });
+    }
+
+    private static WeakReference<?> runWatched(Dataset<Row> query) {
+        try (var watch = Hypercube.watch(query.sparkSession(), estimate -> query.schema())) {
+            query.collect();
+        }
+        return new WeakReference<>(query.queryExecution().optimizedPlan());
     }
 
     /** Gives the session a table of its own, and has it expect the queries. */
