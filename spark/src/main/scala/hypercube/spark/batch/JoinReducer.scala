@@ -75,14 +75,15 @@ private final class JoinReducer(
     val outcome =
       try {
         val generation = if (batch.isDefined) Some(layout.generation().get()) else layout.ready
-        Some(generation.toRight(None).flatMap(reduceOn(join, layout, _)))
+        Some(generation.toRight(None).flatMap(reduceOn(join, layout, _, isRepeat = tries < JoinReducer.Tries)))
       } catch {
         case lost: ExecutionException if Reduction.isLoss(lost.getCause) && tries > 1 && layout.isWorthAwaiting => None
       }
     if (outcome.isDefined) outcome.get else reduce(join, layout, tries - 1)
   }
 
-  private def reduceOn(join: ExpectedJoin, layout: ClusterLayout, generation: LayoutGeneration) = {
+  private def reduceOn(join: ExpectedJoin, layout: ClusterLayout, generation: LayoutGeneration, isRepeat: Boolean) = {
+    val lost = Option.when(isRepeat)("The layout was lost in a pass, so the semi-joins were begun again.")
     val built = SurvivorService.reportLayout(generation, listener).map { cost =>
       f"The tables were laid out first, for this query and the next: ${cost.rows}%,d rows were moved in " +
         f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."
@@ -101,7 +102,7 @@ private final class JoinReducer(
         }
       val millis = (System.nanoTime - start) / 1000000
       listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
-      val notes = built.toSeq ++ covering.map(JoinReducer.describe(_, run.ofCover)) :+
+      val notes = lost.toSeq ++ built ++ covering.map(JoinReducer.describe(_, run.ofCover)) :+
         s"Semi-joins over the layout ${JoinReducer.describe(run.result)}."
       val reduced = new ReducedJoin(runtime, join.graph, planner, reduction, run, singleCellBytes, millis, notes)
       scope.hold(reduced.lease)
