@@ -23,6 +23,8 @@ DAEMONS = (
     "datanode",
     "worker",
 )
+# An executor takes the first of these that is free.
+PEER_PORTS = "7250-7253"
 KINDS = {}
 
 
@@ -30,6 +32,7 @@ KINDS = {}
 class Kind:
     strike: object
     needs: str
+    # How often `strike` deals it. A fault of weight 0 needs a layout in use, and is left to `layouts`.
     weight: int
     # Whether it can outlast the cluster's patience without taking that long to set in.
     lingers: bool
@@ -293,6 +296,33 @@ def partition(scene):
     links = [*itertools.product(left, right), *itertools.product(right, left)]
     with dropping(scene.cluster.network.cut(links)) as evidence:
         yield scene.blow(evidence, "more", f"{' '.join(left)} | {' '.join(right)}")
+
+
+@fault(needs="network", weight=0)
+def cut_two_workers(scene):
+    """Two machines that only work are cut off from each other."""
+    workers = [name for name in sorted(scene.cluster.machines) if scene.cluster.only_works(name)]
+    if len(workers) < 2:
+        raise Missed("fewer than two machines only work")
+    pair = scene.dice.sample(workers, 2)
+    with dropping(scene.cluster.network.cut(list(itertools.permutations(pair)))) as evidence:
+        yield scene.blow(evidence, "more", " | ".join(pair))
+
+
+@fault(needs="network", weight=0)
+def cut_peer_port(scene):
+    """The machine's executors cannot exchange messages with any others, though Spark finds nothing wrong with them."""
+    network = scene.cluster.network
+    with dropping(network.cut(network.around(scene.machine.name), PEER_PORTS)) as evidence:
+        yield scene.blow(evidence, "worker")
+
+
+@fault(needs="network", weight=0)
+def cut_peer_link(scene):
+    """As `cut_peer_port`, but only between the machine and one other."""
+    pair = [scene.machine.name, scene.dice.choice(sorted(set(scene.cluster.machines) - {scene.machine.name}))]
+    with dropping(scene.cluster.network.cut(list(itertools.permutations(pair)), PEER_PORTS)) as evidence:
+        yield scene.blow(evidence, "worker", " | ".join(pair))
 
 
 @fault(needs="network")

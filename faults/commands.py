@@ -14,6 +14,7 @@ from pathlib import Path
 
 import cancellation
 import catalogue
+import layouts
 import ledger
 import nemesis
 import stalls
@@ -28,6 +29,7 @@ from lab.system import run
 HERE = Path(__file__).resolve().parent
 ISOLATED = "FAULTS_ISOLATED"
 UNSHARE = ("unshare", "--net", "--mount")
+DEALT = [name for name, kind in catalogue.KINDS.items() if kind.weight]
 
 
 def count(text):
@@ -61,7 +63,11 @@ def parser():
     options = command(strike, clients, lab)
     options.add_argument("--faults", type=int, default=33, help="how many, companions aside (default: 33, each kind)")
     options.add_argument("--seconds", type=float, default=float("inf"), help="start no fault after this long")
-    options.add_argument("--kinds", nargs="+", choices=catalogue.KINDS, metavar="KIND", help=", ".join(catalogue.KINDS))
+    options.add_argument("--kinds", nargs="+", choices=DEALT, metavar="KIND", help=", ".join(DEALT))
+    options = command(layouts_, clients, lab)
+    options.add_argument("--faults", type=int, default=24, help="how many (default: 24, each kind in each phase)")
+    options.add_argument("--seconds", type=float, default=float("inf"), help="start no fault after this long")
+    options.add_argument("--kinds", nargs="+", choices=catalogue.KINDS, metavar="KIND", default=layouts.KINDS)
     options = command(record, clients)
     options.add_argument("--gateways", nargs="+", required=True, metavar="HOST:PORT")
     options.add_argument("--seconds", type=float, required=True)
@@ -79,17 +85,25 @@ def parser():
 
 def strike(options):
     """Start a cluster here, break it under load, and check the record."""
-    with running_cluster(options) as (lab, traffic):
-        possible = [name for name, kind in catalogue.KINDS.items() if kind.needs in lab.abilities | {None}]
-        if impossible := [name for name in options.kinds or catalogue.KINDS if name not in possible]:
+    return break_and_check(options, options.kinds or DEALT, Traffic, nemesis.Nemesis, nemesis.schedule)
+
+
+def layouts_(options):
+    """As strike, but with one night after another, and faults aimed at their layouts, passes and rounds."""
+    return break_and_check(options, options.kinds, layouts.NightTraffic, layouts.LayoutNemesis, layouts.schedule)
+
+
+def break_and_check(options, wanted, clients, new_nemesis, schedule):
+    with running_cluster(options, clients) as (lab, traffic):
+        kinds = [name for name in wanted if catalogue.KINDS[name].needs in lab.abilities | {None}]
+        if impossible := [name for name in wanted if name not in kinds]:
             print("Not possible on this machine:", ", ".join(impossible))
-        kinds = [name for name in options.kinds or possible if name in possible]
         if not kinds:
             return False
-        enemy = nemesis.Nemesis(lab, traffic)
+        enemy = new_nemesis(lab, traffic)
         enemy.keep_old_disks()
         with traffic.flowing():
-            enemy.run(nemesis.schedule(options.seed, kinds, sorted(lab.machines)), options.faults, options.seconds)
+            enemy.run(schedule(options.seed, kinds, sorted(lab.machines)), options.faults, options.seconds)
         traffic.audit()
         with traffic.recorder.request("inspection", "harness") as inspection:
             inspection.reply = {"outcome": "complete"} | lab.leftovers()
@@ -150,15 +164,15 @@ def new_folder(options):
     return folder.resolve()
 
 
-def new_traffic(options, folder, gateways):
+def new_traffic(options, folder, gateways, clients=Traffic):
     batches = workload.Batches(folder, options.seed, options.transfers)
-    traffic = Traffic(Recorder(folder), options.launcher.resolve(), gateways, batches, options.cramped)
+    traffic = clients(Recorder(folder), options.launcher.resolve(), gateways, batches, options.cramped)
     traffic.load_first()
     return traffic
 
 
 @contextlib.contextmanager
-def running_cluster(options):
+def running_cluster(options, clients=Traffic):
     if ISOLATED in os.environ:
         run("ip", "link", "set", "lo", "up")
     else:
@@ -171,7 +185,7 @@ def running_cluster(options):
     lab = cluster.Cluster(folder, options.launcher.resolve(), options.machines, options.cores, abilities)
     with contextlib.closing(lab):
         lab.start()
-        yield lab, new_traffic(options, folder, lab.gateways())
+        yield lab, new_traffic(options, folder, lab.gateways(), clients)
 
 
 def can_isolate():

@@ -21,7 +21,6 @@ PHASES = (
     "load writing",
     "load acknowledged",
 )
-AIM_SECONDS = 10
 # Some faults are joined by a second one, which can cost time but no stored data.
 COMPANIONS = ("kill_executor", "kill_daemon", "freeze_daemon", "freeze_executor", "kill_client", "corrupt_shuffle")
 COMPANION_CHANCE = 0.3
@@ -56,6 +55,8 @@ def schedule(seed, kinds, machines):
 
 
 class Nemesis:
+    AIM_SECONDS = 10
+
     def __init__(self, cluster, traffic):
         self.cluster = cluster
         self.traffic = traffic
@@ -79,7 +80,7 @@ class Nemesis:
             self.cluster.wait_until_whole()
         calm_since = time.time()
         with contextlib.suppress(Missed):
-            observe(lambda: step.phase in self._phases(calm_since), "the phase did not come", AIM_SECONDS)
+            observe(lambda: step.phase in self._phases(calm_since), "the phase did not come", self.AIM_SECONDS)
         faults = []
         with self._striking(step, faults):
             end = time.time() + step.seconds

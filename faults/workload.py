@@ -28,6 +28,13 @@ def read_queries(folder):
 QUERIES = read_queries("queries")
 # These have several blocks, or work of Spark's own before or between them.
 COMPOUND = read_queries("queries/compound")
+# These have the forms of bench/varied.py, over the tables below, and semi-joins leave them few rows. Each comes with
+# eight values of `:n`, so that a night has passes in flight for as long as it lasts.
+SELECTIVE = {
+    f"{name}-{number}": text.replace(":n", str(number))
+    for name, text in read_queries("queries/selective").items()
+    for number in range(8)
+}
 OUTLINES = {
     "union": Outline(blocks=2),
     "fed": Outline(blocks=2, rounds=2),
@@ -35,8 +42,12 @@ OUTLINES = {
     "flagged": Outline(left_to_spark=("LEFT OUTER",)),
     # Spark turns the correlation into an outer join with the first block. A second joins that back to the watchlist.
     "lateral": Outline(blocks=2, rounds=2, left_to_spark=("LEFT OUTER",)),
+    "shortlist": Outline(left_to_spark=("LEFT ANTI",)),
+    "unlisted": Outline(left_to_spark=("LEFT ANTI",)),
+    "large": Outline(left_to_spark=("LEFT OUTER",)),
+    "newest": Outline(left_to_spark=("LEFT OUTER",)),
 }
-# Queries that differ only in a constant, which a night may join in one round.
+# Queries that differ only in a constant, which a night may start from one covering query.
 KIN = {
     f"{name}-{number}": QUERIES[name].replace(constant, other)
     for name, constant, others in (
@@ -81,11 +92,11 @@ CONTENTS = """
 
 
 def sql(name):
-    return CONTENTS if name == "contents" else (QUERIES | KIN | COMPOUND)[name]
+    return CONTENTS if name == "contents" else (QUERIES | KIN | COMPOUND | SELECTIVE)[name]
 
 
 def outline(name):
-    return OUTLINES.get(name, Outline())
+    return OUTLINES.get(name.partition("-")[0], Outline())
 
 
 def file(folder, key, table):

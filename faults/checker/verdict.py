@@ -2,6 +2,7 @@
 
 import collections
 import dataclasses
+import re
 
 import workload
 from checker import answers, estimates, leftovers, loads, service
@@ -32,17 +33,18 @@ class Case:
 
 def announce(folders):
     """Prints the verdict, and returns whether every promise was kept."""
-    histories, broken, results = [], collections.Counter(), 0
+    histories, broken, results = [], collections.Counter(), []
     for folder in folders:
         case = Case.of(History.read(folder))
         histories.append(case.history)
-        results += len(case.answers)
+        results += case.answers
         for name, findings in case.violations().items():
             broken[name] += len(findings)
             for finding in findings:
                 print(f"VIOLATION in {folder.name}, {name}: {finding}")
     print_coverage(histories)
-    print(f"{results} results compared with DuckDB's\n")
+    print_reductions(results)
+    print(f"{len(results)} results compared with DuckDB's\n")
     for check in CHECKS:
         name = check.__name__
         print(f"{f'BROKEN x{broken[name]}' if broken[name] else 'kept':12}{name.replace('_', ' ')}")
@@ -52,7 +54,7 @@ def announce(folders):
 
 def print_coverage(histories):
     faults = [fault for history in histories for fault in history.faults if fault.evidence]
-    phases = sorted({phase for fault in faults for phase in fault.phases if phase.startswith(("load", "query"))})
+    phases = sorted({phase for fault in faults for phase in fault.phases if phase.startswith(("load", "query", "layout"))})
     phases = [phase for phase in phases if not phase.endswith(" sent")]
     print(f"\n{'':24}{'struck':>7}", *(f"{phase.partition(' ')[2]:>13}" for phase in phases))
     for kind in sorted({fault.kind for fault in faults}):
@@ -92,3 +94,27 @@ def print_coverage(histories):
     ]
     print(f"{len(overflowed)} queries had cells too large for memory, {sum(overflowed)} of them while a fault held")
     print(f"shuffled rows were at most {max(ratios, default=0):.2f} times the estimate")
+
+
+def print_reductions(results):
+    """A copy repeats the report of its original, and is not counted."""
+
+    def saying(pattern, ones):
+        return [one for one in ones if re.search(pattern, str(one.report))]
+
+    results = [one for one in results if "copied_from" not in one.report]
+    reduced = saying("Semi-joins over the layout", results)
+    single, covered = (len(saying(note, reduced)) for note in ("one task joins them all", "covering query"))
+    lone = sum(one.folder.parent.name == "results" for one in reduced)
+    print(
+        f"{len(reduced)} results were reduced over a layout: {single} for a single cell and {len(reduced) - single} "
+        f"for a grid; {covered} began from a covering query, and {lone} were not of a night"
+    )
+    in_a_pass = len(saying("The layout was lost in a pass", reduced))
+    # A grid tells of the executor that was lost, and not of the layout that went with it.
+    in_the_round = len(saying(r"The layout was lost, and|Executor \d+ is lost", reduced))
+    without = len(saying("layout could not be", results))
+    print(
+        f"{in_a_pass} of them met a lost layout in a pass, and {in_the_round} in the round; "
+        f"{without} others did without a layout that could not be built or kept"
+    )

@@ -12,8 +12,8 @@ from history import HANG_SECONDS
 OUTCOMES = {0: "complete", 1: "failed", 2: "bad_input", 3: "refused", 4: "unknown"}
 
 
-def limited(memory):
-    return ["--set", f"spark.hypercube.cellMemory={memory}"] if memory else []
+def setting(**values):
+    return [word for name, value in values.items() if value for word in ("--set", f"spark.hypercube.{name}={value}")]
 
 
 class CommandLine:
@@ -43,14 +43,15 @@ class CommandLine:
             options = ["--out", url or self.recorder.folder / "results" / request.id]
             options += ["--version", version] if version else []
             options += ["--workers", workers] if workers else []
-            request.reply = self._run(request, "query", *options, *limited(memory), "--", workload.sql(name))
+            request.reply = self._run(request, "query", *options, *setting(cellMemory=memory), "--", workload.sql(name))
         return request
 
-    def night(self, name, queries, memory=None):
+    def night(self, name, queries, **settings):
         """Starts the night, or resumes it. The reply identifies each result's file, to show that none is replaced."""
         out = self.recorder.folder / "results" / name
-        with self.recorder.request("night", self.name, name=name, memory=memory) as request:
-            reply = self._run(request, "night", queries, "--out", out, *limited(memory), limit_seconds=2 * HANG_SECONDS)
+        with self.recorder.request("night", self.name, name=name, **settings) as request:
+            options = ["--out", out, *setting(**settings)]
+            reply = self._run(request, "night", queries, *options, limit_seconds=2 * HANG_SECONDS)
             summary = out / "night.json"
             request.reply = reply | {
                 "summary": json.loads(summary.read_text()) if summary.exists() else None,

@@ -36,7 +36,6 @@ class Traffic:
     @contextlib.contextmanager
     def flowing(self):
         """Runs the clients during the block, and then lets them finish what they have sent."""
-        habits = [self._analyse] * ANALYSTS + [self._feed, self._script, self._run_night, self._compound]
 
         def repeat(habit, dice):
             while not self._stop.is_set():
@@ -44,7 +43,7 @@ class Traffic:
 
         clients = [
             in_background(lambda habit=habit, seat=seat: repeat(habit, random.Random(f"{self.batches.seed}/{seat}")))
-            for seat, habit in enumerate(habits)
+            for seat, habit in enumerate(self._habits())
         ]
         try:
             yield
@@ -68,6 +67,9 @@ class Traffic:
             list(pool.map(lambda version: reader.query("contents", version), versions))
             list(pool.map(reader.fetch, stored))
             list(pool.map(self.command_line.query, workload.COMPOUND))
+
+    def _habits(self):
+        return [self._analyse] * ANALYSTS + [self._feed, self._script, self._run_night, self._compound]
 
     def _analyse(self, dice):
         if not self._query(self.connect, dice).complete:
@@ -97,18 +99,22 @@ class Traffic:
 
     def _run_night(self, dice):
         name = f"night-{dice.getrandbits(32):08x}"
-        queries = self.recorder.folder / "nights" / name
         compound = random.Random(name).sample(sorted(workload.COMPOUND), 2)
-        for place, query in enumerate(dice.sample(sorted(workload.QUERIES), 4) + sorted(workload.KIN) + compound):
+        names = dice.sample(sorted(workload.QUERIES), 4) + sorted(workload.KIN) + compound
+        self._night(name, names, cellMemory=self._memory(name))
+        self._stop.wait(15)
+
+    def _night(self, name, names, **settings):
+        """Resumes the night until it is complete."""
+        queries = self.recorder.folder / "nights" / name
+        for place, query in enumerate(names):
             # A third analyst asks everything again, so that results are also copied while faults strike.
             for analyst, comment in ((f"analyst-{place % 2}", ""), ("analyst-2", "-- again\n")):
                 (queries / analyst).mkdir(parents=True, exist_ok=True)
                 (queries / analyst / f"{query}.sql").write_text(comment + workload.sql(query))
         deadline = time.time() + 2 * HANG_SECONDS
-        memory = self._memory(name)
-        while not self.command_line.night(name, queries, memory).complete and time.time() < deadline:
+        while not self.command_line.night(name, queries, **settings).complete and time.time() < deadline:
             time.sleep(1)
-        self._stop.wait(15)
 
     def _query(self, client, dice, queries=workload.QUERIES):
         name, workers = dice.choice(sorted(queries)), dice.choice(WORKERS)

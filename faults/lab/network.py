@@ -62,8 +62,8 @@ class Bridge:
             for receiver in receivers:
                 run(*self.inside(receiver), "nft", "delete", "table", "ip", table)
 
-    def cut(self, links):
-        return self.watching(links, verdict="drop")
+    def cut(self, links, ports=None):
+        return self.watching(links, f"tcp dport {ports}" if ports else "", "drop")
 
     def lossy(self, links, percent):
         return self.watching(links, f"numgen random mod 100 < {percent}", "drop")

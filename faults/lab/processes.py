@@ -1,6 +1,7 @@
 """Signals, with proof that they took effect."""
 
 import contextlib
+import glob
 import os
 import signal
 from pathlib import Path
@@ -56,6 +57,18 @@ def thread_seconds(pids):
                     name, _, fields = stat.partition("(")[2].rpartition(")")
                     if not name.startswith(("C1 ", "C2 ", "Sweeper", "G1 ", "GC ", "VM ")):
                         found[thread] = sum(map(int, fields.split()[11:13])) / os.sysconf("SC_CLK_TCK")
+    return found
+
+
+def thread_states(pids, name):
+    """The kernel's letter for each thread of that name, of which it keeps only the first 15 characters."""
+    found = []
+    for pid in pids:
+        for thread in glob.glob(f"/proc/{pid}/task/*/stat"):
+            with contextlib.suppress(OSError):
+                own, _, fields = Path(thread).read_text().partition("(")[2].rpartition(")")
+                if own == name[:15]:
+                    found.append(fields.split()[0])
     return found
 
 
