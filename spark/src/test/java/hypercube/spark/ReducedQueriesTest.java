@@ -51,6 +51,7 @@ class ReducedQueriesTest {
             strings = {
                 "a.name RLIKE '^(n+)+7$'",
                 "length(repeat(a.name, 2)) < 5",
+                "contains(repeat('n7', 1000), a.name)",
                 "exists(sequence(0, a.id), n -> n = 190)",
                 "round(a.small / (a.id + 1), 200) > 0.1"
             })

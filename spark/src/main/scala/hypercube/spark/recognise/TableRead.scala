@@ -36,6 +36,7 @@ final case class TableRead(
 }
 
 object TableRead {
+  private val LongestConstant = 1000
 
   /** What the path's leaf must give, if that is a table. */
   def of(path: RowPath): Option[TableRead] = TableSnapshot.of(path.leaf).flatMap { table =>
@@ -55,6 +56,7 @@ object TableRead {
    */
   def isQuick(expression: Expression): Boolean = !expression.exists {
     case _: UserDefinedExpression | _: InvokeLike => true
+    case constant: Literal => constant.toString.length > LongestConstant
     case rounding: RoundBase =>
       !PartialFunction.cond(rounding.right) { case IntegerLiteral(scale) => scale.toLong.abs <= DecimalType.MAX_SCALE }
     case _: LeafExpression | _: BinaryComparison | _: In | _: InSet | _: IsNull | _: IsNotNull | _: Cast => false
