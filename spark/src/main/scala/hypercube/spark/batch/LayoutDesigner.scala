@@ -77,7 +77,11 @@ private object LayoutDesigner {
   /** Each table with each key that the join's variables and lookups have there, once. */
   private def keysOf(join: ExpectedJoin, byParts: Seq[_] => Boolean): Seq[(TableSnapshot, TableKey)] = {
     def tableOf(atom: Int) = join.graph.atoms(atom).read.table
-    val ofVariables = join.graph.variables.filter(byParts).map(ReductionPlanner.wholeKeys).filter(_.size > 1).flatMap {
+    // Where a part of a composite key is computed, the plain parts are still links.
+    val variables = join.graph.variables.flatMap { parts =>
+      if (ReductionPlanner.wholeKeys(parts).size > 1) Seq(parts) else parts.map(Seq(_))
+    }
+    val ofVariables = variables.filter(byParts).map(ReductionPlanner.wholeKeys).filter(_.size > 1).flatMap {
       _.toSeq.map { case (atom, key) => tableOf(atom) -> key }
     }
     val ofLookups = join.lookups.filter(lookup => byParts(lookup.keys)).flatMap { lookup =>
