@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import hypercube.core.exchange.PriorityThreadPool;
 import hypercube.core.layout.LayoutBuilder;
+import hypercube.core.layout.LocalLayout;
+import hypercube.core.layout.LocalLayout.TableSummary;
 import hypercube.core.layout.ShardAssignment;
 import hypercube.core.tile.ColumnarRows;
 import java.util.ArrayList;
@@ -25,6 +27,7 @@ final class InMemoryMembers implements AutoCloseable {
     private final RandomLayout layout;
     private final ShardAssignment assignment;
     private final PriorityThreadPool pool = new PriorityThreadPool(3, Thread::new);
+    private final List<LocalLayout> parts;
     private final List<SemiJoinReducer> reducers;
     private long reductions;
 
@@ -45,14 +48,30 @@ final class InMemoryMembers implements AutoCloseable {
         List<int[]> scanners = layout.tables().stream()
                 .map(table -> random.ints(table.splits(), 0, members).toArray())
                 .toList();
-        this.reducers = onEach(member -> {
-                    var exchange = network.exchanges.get(member);
-                    return new LayoutBuilder(layout.spec(), assignment, exchange, pool, new Scans(member, scanners))
-                            .build()
-                            .thenApply(local -> new SemiJoinReducer(local, 32 * layout.rows(), exchange, pool));
-                })
+        this.parts = onEach(member -> new LayoutBuilder(
+                                layout.spec(),
+                                assignment,
+                                network.exchanges.get(member),
+                                pool,
+                                new Scans(member, scanners))
+                        .build())
                 .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .join();
+        // Little enough that reductions have to wait for each other's memory.
+        long workingBytes = 1 + random.nextInt(100) * layout.rows();
+        this.reducers = IntStream.range(0, members)
+                .mapToObj(member ->
+                        new SemiJoinReducer(parts.get(member), workingBytes, network.exchanges.get(member), pool))
+                .toList();
+    }
+
+    List<TableSummary> summaries() {
+        return IntStream.range(0, layout.tables().size())
+                .mapToObj(table -> parts.stream()
+                        .map(part -> part.summary(table))
+                        .reduce(TableSummary::and)
+                        .orElseThrow())
+                .toList();
     }
 
     Running reduce(ReductionPlan plan) {

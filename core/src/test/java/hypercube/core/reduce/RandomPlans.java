@@ -85,6 +85,30 @@ record RandomPlans(Random random, RandomLayout layout) {
         return new ReductionPlan(atoms.toList(), plan.links(), List.of(), some(plan.bounds()), null, limits(true));
     }
 
+    /** The same join with other constants, and perhaps without some of its predicates. */
+    ReductionPlan relative(ReductionPlan plan) {
+        var atoms = plan.atoms().stream()
+                .map(atom -> new Relation(
+                        atom.table(),
+                        atom.tableRows(),
+                        atom.ranges().stream()
+                                .map(range -> new RangeFilter(range.column(), moved(range.low()), moved(range.high())))
+                                .toList(),
+                        random.nextBoolean() ? atom.predicates() : some(atom.predicates())));
+        var bounds = plan.bounds().stream()
+                .map(bound -> new InequalityBound(
+                        bound.low(),
+                        bound.high(),
+                        bound.low().column() == TestTable.TIME ? 1 : pick(random, bound.factor(), bound.factor(), 1.5),
+                        bound.offset() + random.nextInt(-3, 4),
+                        SLACK));
+        return new ReductionPlan(atoms.toList(), plan.links(), plan.lookups(), bounds.toList(), null, limits(false));
+    }
+
+    private long moved(long limit) {
+        return limit > Long.MIN_VALUE + 3 && limit < Long.MAX_VALUE - 3 ? limit + random.nextInt(-3, 4) : limit;
+    }
+
     private int[] ends(Shape shape, int atom, int atoms) {
         return switch (shape) {
             case RING -> new int[] {atom, (atom + 1) % atoms};

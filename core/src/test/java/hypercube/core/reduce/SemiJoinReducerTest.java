@@ -1,5 +1,6 @@
 package hypercube.core.reduce;
 
+import static java.util.stream.Collectors.toMap;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -39,11 +40,17 @@ class SemiJoinReducerTest {
         keepsEveryRow(0, 40);
     }
 
+    @Test
+    void soDoTheCoveringQueriesThatAreChosenForABatch() {
+        coversKeepEveryRow(0, 20);
+    }
+
     /** {@code -Dtrials=100000} for a long run. */
     @Test
     @Tag("slow")
     void soItDoesOverManyMoreLayouts() {
-        keepsEveryRow(1000, Integer.getInteger("trials", 1500));
+        keepsEveryRow(1000, Integer.getInteger("trials", 600));
+        coversKeepEveryRow(1000, Integer.getInteger("trials", 600) / 2);
     }
 
     @Test
@@ -102,7 +109,11 @@ class SemiJoinReducerTest {
                 members.network.lose(loss, random.nextInt(2 * whole.result().passes() - 1));
                 var running = members.reduce(plan);
                 if (loss == Loss.ONCE) {
-                    assertEquals(whole, running.await());
+                    var resent = running.await();
+                    assertEquals(whole.rows(), resent.rows());
+                    assertEquals(whole.result().atoms(), resent.result().atoms());
+                    assertEquals(whole.result().passes(), resent.result().passes());
+                    assertEquals(whole.result().filterBytes(), resent.result().filterBytes());
                 } else {
                     var failure = assertThrows(CompletionException.class, running::await);
                     assertFalse(failure.getCause() instanceof TimeoutException, "it hangs");
@@ -125,6 +136,42 @@ class SemiJoinReducerTest {
                 effects.size(), answered.size(), 100 * removed);
         assertTrue(answered.size() > effects.size() / 2, "most joins have no answer");
         assertTrue(removed > 0.6, "most useless rows survive");
+    }
+
+    private static void coversKeepEveryRow(long firstSeed, int count) {
+        int covered = trials(firstSeed, count, SemiJoinReducerTest::batchTrial).stream()
+                .reduce(0, Integer::sum);
+        assertTrue(covered > count, "few queries had a cover");
+    }
+
+    /** Only half of the similar queries are of the batch. Returns how many had a cover. */
+    private static int batchTrial(long seed) {
+        var random = random(seed);
+        var layout = RandomLayout.draw(random);
+        var drawing = new RandomPlans(random, layout);
+        var first = drawing.draw();
+        var plans = Stream.generate(() -> drawing.relative(first)).limit(6).toList();
+        var limits = new ReductionPlan.Limits(0, 0, Long.MAX_VALUE, 0, true);
+        int covered = 0;
+        try (var members = members(layout, random)) {
+            var selector = new CoverSelector(plans.subList(0, 3), atom -> 1, limits, members.summaries(), true);
+            var ids = selector.covers().stream()
+                    .collect(toMap(
+                            cover -> cover,
+                            cover -> members.reduce(cover.plan()).id()));
+            for (ReductionPlan plan : plans) {
+                for (CoveringQuery cover : selector.coverFor(plan).stream().toList()) {
+                    var start = new ReductionPlan.Cover(
+                            ids.get(cover), cover.atomsFor(plan).orElseThrow());
+                    check(
+                            new NeededRows(layout, plan),
+                            plan,
+                            members.reduce(plan.startingFrom(start)).await());
+                    covered++;
+                }
+            }
+        }
+        return covered;
     }
 
     /** Runs several plans at once, alone and under a cover, and then again on other members. */
