@@ -23,9 +23,10 @@ private final class CoverCache(generation: LayoutGeneration, capacityBytes: Long
   /**
    * Keeps the cover's survivors while `member` reduces from them.
    *
+   * @param abandoned completes if the member's query ends first. A cover that nobody waits for any more is stopped
    * @param member is given the number of the cover's reduction, and its result if no other member was
    */
-  def using[T](cover: CoveringQuery)(
+  def using[T](cover: CoveringQuery, abandoned: CompletableFuture[_])(
       member: (Long, Option[ReductionResult]) => CompletableFuture[T]): CompletableFuture[T] = {
     val (entry, isFirst) = synchronized {
       val known = entries.remove(cover)
@@ -34,19 +35,19 @@ private final class CoverCache(generation: LayoutGeneration, capacityBytes: Long
       entry.users += 1
       (entry, known.isEmpty)
     }
-    entry.result
-      .thenCompose { result =>
-        synchronized { entry.bytes = bytesOf(cover, result) }
-        member(entry.id, Option.when(isFirst)(result))
-      }
-      .whenComplete((_, _) => leave(entry))
+    val reduced = entry.result.thenCompose { result =>
+      synchronized { entry.bytes = bytesOf(cover, result) }
+      member(entry.id, Option.when(isFirst)(result))
+    }
+    CompletableFuture.anyOf(reduced, abandoned).whenComplete((_, _) => leave(entry))
+    reduced
   }
 
   private def leave(entry: Entry): Unit = synchronized {
     entry.users -= 1
     val excess = entries.values.map(_.bytes).sum - capacityBytes
-    val idle = entries.values.filter(_.users == 0).toSeq
-    idle.take(idle.scanLeft(0L)(_ + _.bytes).count(_ < excess)).tapEach(entries -= _.cover)
+    val (idle, unwanted) = entries.values.filter(_.users == 0).toSeq.partition(_.result.isDone)
+    (unwanted ++ idle.take(idle.scanLeft(0L)(_ + _.bytes).count(_ < excess))).tapEach(entries -= _.cover)
   }.foreach(evicted => generation.release(evicted.id))
 
   /** In two copies, each a list of gaps or else a bitmap. */

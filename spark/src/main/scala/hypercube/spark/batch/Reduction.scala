@@ -30,7 +30,7 @@ private final class Reduction(layout: ClusterLayout, plan: ReductionPlan, cover:
 
     val run: CompletableFuture[ReductionRun] = generation.thenCompose { built =>
       cover.fold(reduce(built, plan, None)) { covering =>
-        built.covers.using(covering) { (id, result) =>
+        built.covers.using(covering, released) { (id, result) =>
           reduce(built, plan.startingFrom(new ReductionPlan.Cover(id, covering.atomsFor(plan).get)), result)
         }
       }
