@@ -48,8 +48,9 @@ def test_rows_wait_until_their_estimate_is_announced(ann):
 def test_announcing_a_query_does_not_count_as_running_it(gateway, add_user):
     planner = gateway.connect(add_user("planner"))
     planner.conf.set("spark.hypercube.share", "true")
-    planner.conf.set("spark.hypercube.reduce", "false")
-    planner.sql("CALL check(:sql, expect => true)", {"sql": TRIANGLES})
+    for reduce in ["false", "true"]:
+        planner.conf.set("spark.hypercube.reduce", reduce)
+        planner.sql("CALL check(:sql, expect => true)", {"sql": TRIANGLES})
     assert [line for line in gateway.audit() if line["user"] == "planner"] == []
 
 

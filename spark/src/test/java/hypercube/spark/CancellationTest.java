@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.layout.LayoutBuilder;
+import hypercube.core.reduce.SemiJoinReducer;
 import hypercube.core.report.QueryEstimate;
 import hypercube.spark.fuzz.Snapshots;
 import java.io.File;
@@ -21,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSession;
@@ -50,9 +53,11 @@ class CancellationTest {
             SELECT a.id % 7, count(*) FROM range(1000000) a JOIN range(1000000) b ON a.id % 2 = b.id % 2
             WHERE xxhash64(a.id, b.id) = 0 GROUP BY 1""";
 
-    /** The rows of {@code t} stay on the executors, so this filter runs in answer to a message and in no task. */
     private static final String SLOW_TO_SURVEY =
             "SELECT a.id % 7 AS k, count(*) FROM t a JOIN t b ON a.id = b.id WHERE slowly(a.id) >= 0 GROUP BY 1";
+
+    /** This filter is no user's function, so a reduction evaluates it, in answer to a message and in no task. */
+    private static final String SLOW_TO_REDUCE = SLOW_TO_SURVEY.replace("slowly", "tripwire");
 
     @TempDir
     static Path scratch;
@@ -136,6 +141,39 @@ class CancellationTest {
     @ParameterizedTest
     @EnumSource
     void whileAPassRunsOutsideAnyJob(Way way) throws Exception {
+        var pass = slowPass();
+        Hypercube.expect(spark.sql(SLOW_TO_REDUCE));
+        start(() -> spark.sql(SLOW_TO_REDUCE).collect(), estimate -> {});
+        Eventually.holds("the pass has begun", pass::wasReached);
+        assertFalse(executorsAreIdle());
+        cancel(way);
+        awaitFailure();
+    }
+
+    /** The layout is the batch's, so it is built all the same, and serves the next query. */
+    @ParameterizedTest
+    @EnumSource
+    void whileTheLayoutIsBuilt(Way way) throws Exception {
+        reduceEagerly();
+        var scan = new Tripwire(signals, LayoutBuilder.class, Tripwire.Effect.WAIT);
+        Snapshots.hold(spark.range(200_000).toDF(), 2 * CORES, scan).createOrReplaceTempView("u");
+        var sql = "SELECT count(*) FROM u a JOIN u b ON a.id = b.id WHERE a.id % 1000 = 7";
+        Hypercube.expect(spark.sql(sql));
+        try {
+            start(() -> spark.sql(sql).collect(), estimate -> {});
+            Eventually.holds("the layout has been begun", scan::wasReached);
+            cancel(way);
+            awaitFailure();
+        } finally {
+            scan.release();
+        }
+        var next = Outcome.of(spark, sql).assertAnswer(new Answer(List.of("200")));
+        assertEquals(1, next.reducedBlocks());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whileTheSurveyRuns(Way way) throws Exception {
         start(() -> spark.sql(SLOW_TO_SURVEY).collect(), estimate -> {});
         Eventually.holds("the survey has begun", () -> Files.exists(signals.resolve("begun")));
         assertFalse(executorsAreIdle());
@@ -184,14 +222,27 @@ class CancellationTest {
     }
 
     @Test
-    void aLeaderOfASharedRoundDoesNotGoOnAlone() throws Exception {
-        Hypercube.expect(spark.sql(SLOW_TO_SURVEY.replace("WHERE", "WHERE a.id > 1 AND")));
-        var leader = SLOW_TO_SURVEY.replace("WHERE", "WHERE a.id > 2 AND");
-        Hypercube.expect(spark.sql(leader));
-        start(() -> spark.sql(leader).collect(), estimate -> {});
-        Eventually.holds("the survey has begun", () -> Files.exists(signals.resolve("begun")));
+    void aCoveringQueryDoesNotGoOnAlone() throws Exception {
+        var pass = slowPass();
+        var relatives = IntStream.range(1, 9)
+                .mapToObj(least -> SLOW_TO_REDUCE.replace("WHERE", "WHERE a.id > " + least + " AND"))
+                .toList();
+        relatives.forEach(sql -> Hypercube.expect(spark.sql(sql)));
+        start(() -> spark.sql(relatives.get(1)).collect(), estimate -> {});
+        Eventually.holds("the pass has begun", pass::wasReached);
         cancel(Way.JOB_GROUP);
         awaitFailure();
+    }
+
+    /** With a fixed number of workers, only an eager session reduces. */
+    private void reduceEagerly() {
+        spark.conf().set("spark.hypercube.eager", true);
+        spark.conf().set("spark.hypercube.shards", 64);
+    }
+
+    private Tripwire slowPass() {
+        reduceEagerly();
+        return new Tripwire(signals, SemiJoinReducer.class, Tripwire.Effect.SLOW_DOWN).defineIn(spark);
     }
 
     private void start(Runnable action, Consumer<QueryEstimate> onEstimate) {

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.report.QueryReport;
 import java.util.List;
 import java.util.function.Supplier;
-import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -23,22 +22,10 @@ public record Outcome(Answer answer, QueryReport report) {
         }
     }
 
-    /**
-     * As a night does, runs the query once more if a round that it led for others has failed; but only if that was for
-     * their arithmetic or their many tuples, so that no bug of the engine's is hidden.
-     */
-    public static Outcome inANight(SparkSession session, String sql) {
-        return inANight(() -> of(session, sql));
-    }
-
-    public static Outcome inANight(Supplier<Outcome> query) {
-        try {
-            return query.get();
-        } catch (Exception failed) {
-            var excused = "(?s).*and that join failed: [\\w.$]*(ArithmeticException|NotWorthIt):.*";
-            if (!ExceptionUtils.getStackTrace(failed).matches(excused)) throw failed;
-            return query.get();
-        }
+    /** Runs the query as one of a batch, which has its tables laid out. */
+    public static Outcome inABatch(SparkSession session, String sql) {
+        Hypercube.expect(session.sql(sql));
+        return of(session, sql);
     }
 
     /** What Spark's own joins answer. */
@@ -66,6 +53,16 @@ public record Outcome(Answer answer, QueryReport report) {
 
     public List<String> fallbacks() {
         return report.estimate().fallbacks();
+    }
+
+    /** How many blocks read only the survivors of a reduction. */
+    public int reducedBlocks() {
+        return blocksThatNote("Semi-joins over the layout leave");
+    }
+
+    /** How many of those were joined by one task. */
+    public int singleCells() {
+        return blocksThatNote("one task joins them all");
     }
 
     /** Rows shuffled over rows estimated. */
@@ -103,5 +100,11 @@ public record Outcome(Answer answer, QueryReport report) {
 
     public boolean keptEstimate() {
         return accuracy() >= 0.9 && accuracy() <= 1.1;
+    }
+
+    private int blocksThatNote(String words) {
+        return (int) report.estimate().blocks().stream()
+                .filter(block -> block.notes().stream().anyMatch(note -> note.contains(words)))
+                .count();
     }
 }

@@ -150,18 +150,23 @@ class ScratchTest {
         spark.sql("EXPLAIN " + JOIN).collectAsList();
     }
 
+    /** A covering query may serve the others yet, and holds no file for them. */
     @Test
-    void aSharedRoundsFilesGoBeforeItsLeaderEnds() throws Exception {
+    void soDoTheTilesOfSurvivorsWhileTheirBatchGoesOn() throws Exception {
         spark.conf().set("spark.hypercube.share", true);
+        spark.conf().set("spark.hypercube.eager", true);
         Snapshots.hold(spark.range(20_000).toDF(), 4).createOrReplaceTempView("t");
         List<String> queries = Stream.of(10, 20, 30)
                 .map("SELECT a.id FROM t a JOIN t b ON b.id = a.id WHERE a.id >= %d"::formatted)
                 .toList();
         queries.forEach(sql -> Hypercube.expect(spark.sql(sql)));
-        try (var scope = Hypercube.scope(spark)) {
-            var leader = Outcome.of(spark, queries.get(0));
-            assertEquals(19_990, leader.answer().rows().size());
-            assertTrue(leader.report().estimate().text().contains("serves 3"));
+        var hadFiles = new AtomicBoolean();
+        try (var watch = Hypercube.watch(
+                spark, estimate -> hadFiles.set(!ScratchFiles.in(scratch).isEmpty()))) {
+            var first = new Outcome(Answer.of(spark.sql(queries.get(0))), watch.report());
+            assertEquals(19_990, first.answer().rows().size());
+            assertEquals(1, first.reducedBlocks());
+            assertTrue(hadFiles.get());
             ScratchFiles.assertNoneIn(scratch);
         }
     }

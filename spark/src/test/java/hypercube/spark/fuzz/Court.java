@@ -42,7 +42,7 @@ record Court(Engines engines) {
             if (trial.settings().containsKey(Case.SHARE)) {
                 expectAmongRelatives(trial.query().sql(), check);
             }
-            outcome = Outcome.inANight(() -> check.run(engines.spark));
+            outcome = check.run(engines.spark);
         } catch (Exception | AssertionError | StackOverflowError error) {
             return judgeError(check, error);
         }

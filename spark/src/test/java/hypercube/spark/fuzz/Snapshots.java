@@ -1,5 +1,6 @@
 package hypercube.spark.fuzz;
 
+import java.io.Serializable;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +41,13 @@ public final class Snapshots implements TableProvider {
     private static final Map<String, Snapshot> OPENING = new ConcurrentHashMap<>();
 
     public static Dataset<Row> hold(Dataset<Row> table, int partitions) {
+        return hold(table, partitions, (Runnable & Serializable) () -> {});
+    }
+
+    /** @param beforeEachSplit runs wherever a split is read, and so must be serialisable */
+    public static Dataset<Row> hold(Dataset<Row> table, int partitions, Runnable beforeEachSplit) {
         var rows = List.of(table.queryExecution().executedPlan().executeCollect());
-        var snapshot = new Snapshot(UUID.randomUUID().toString(), table.schema(), rows, partitions);
+        var snapshot = new Snapshot(UUID.randomUUID().toString(), table.schema(), rows, partitions, beforeEachSplit);
         OPENING.put(snapshot.name, snapshot);
         try {
             return table.sparkSession()
@@ -64,7 +70,8 @@ public final class Snapshots implements TableProvider {
         return OPENING.get(options.get(NAME));
     }
 
-    private record Snapshot(String name, StructType schema, List<InternalRow> rows, int partitions)
+    private record Snapshot(
+            String name, StructType schema, List<InternalRow> rows, int partitions, Runnable beforeEachSplit)
             implements SupportsRead {
         @Override
         public Set<TableCapability> capabilities() {
@@ -140,7 +147,11 @@ public final class Snapshots implements TableProvider {
 
         @Override
         public PartitionReaderFactory createReaderFactory() {
-            return part -> new Reader(((Part) part).rows.iterator());
+            Runnable before = snapshot.beforeEachSplit;
+            return part -> {
+                before.run();
+                return new Reader(((Part) part).rows.iterator());
+            };
         }
 
         private boolean mayMatch(InternalRow row) {

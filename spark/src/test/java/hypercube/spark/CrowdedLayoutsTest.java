@@ -23,12 +23,12 @@ import org.junit.jupiter.api.Timeout;
 import scala.Option;
 
 /**
- * Many queries share the same tables while the cache loses pieces under them: to Spark's memory manager, and to each
- * other, since there are more tables than stay resident. {@code -Dqueries=N} for a long run.
+ * Many queries share the same tables while their layouts are dropped under them, since there are more tables than there
+ * may be layouts. Spark's memory manager evicts what it can meanwhile. {@code -Dqueries=N} for a long run.
  */
 @Tag("slow")
 @Timeout(1800)
-class CrowdedCacheTest {
+class CrowdedLayoutsTest {
     private static final int QUERIES = Integer.getInteger("queries", 160);
     private static final int ANALYSTS = 8;
     private static final int POPULAR_TABLES = 2;
@@ -39,7 +39,8 @@ class CrowdedCacheTest {
 
     private static final int RARE_ROWS = 30;
 
-    private static final List<String> KEYS = List.of("%s", "CAST(%s AS STRING)", "named_struct('p', %s * 1D)");
+    private static final List<String> KEYS =
+            List.of("%s", "%s", "%s", "CAST(%s AS STRING)", "named_struct('p', %s * 1D)");
 
     private record Table(Dataset<Row> rows, long size) {}
 
@@ -51,6 +52,7 @@ class CrowdedCacheTest {
             tables.add(triangles(spark, 3 * table + (table < POPULAR_TABLES ? POPULAR_ROWS : RARE_ROWS)));
         }
         var evictedBytes = new AtomicLong();
+        var outcomes = new ArrayList<Outcome>();
         var evictor = Executors.newSingleThreadScheduledExecutor();
         var analysts = Executors.newFixedThreadPool(ANALYSTS);
         try {
@@ -61,12 +63,17 @@ class CrowdedCacheTest {
                 int table = query % 2 == 0 ? random.nextInt(POPULAR_TABLES) : POPULAR_TABLES + query / 2 % RARE_TABLES;
                 queries.add(() -> ask(tables.get(table), random));
             }
-            for (var asked : analysts.invokeAll(queries)) asked.get();
+            for (var asked : analysts.invokeAll(queries)) outcomes.add(asked.get());
         } finally {
             evictor.shutdown();
             analysts.shutdownNow();
         }
         assertTrue(evictedBytes.get() > 0, "Spark evicted something");
+        long layouts = outcomes.stream()
+                .filter(outcome -> outcome.report().layoutRows() > 0)
+                .count();
+        int reduced = outcomes.stream().mapToInt(Outcome::reducedBlocks).sum();
+        assertTrue(layouts > QUERIES / 8 && reduced > layouts, reduced + " were reduced over " + layouts + " layouts");
     }
 
     /** Each row is a hop to the next of its group of three. */
@@ -82,9 +89,11 @@ class CrowdedCacheTest {
                 "spark.hypercube.share",
                 random.nextInt(4) > 0,
                 "spark.hypercube.eager",
-                random.nextBoolean(),
+                random.nextInt(4) > 0,
+                "spark.hypercube.shards",
+                random.nextInt(2) * 5,
                 "spark.hypercube.workers",
-                1 + random.nextInt(12),
+                random.nextInt(2) * (1 + random.nextInt(12)),
                 "spark.hypercube.cellMemory",
                 random.nextInt(2) * 100_000,
                 "spark.sql.codegen.factoryMode",
@@ -103,6 +112,7 @@ class CrowdedCacheTest {
                                 hop.formatted("b.dst", "c.src"),
                                 hop.formatted("c.dst", "a.src"),
                                 limit);
+        if (random.nextInt(4) > 0) Hypercube.expect(spark.sql(sql));
         return Outcome.of(spark, sql).assertAnswer(new Answer(List.of(limit + " | " + limit * (limit - 1) / 2)));
     }
 

@@ -1,0 +1,38 @@
+package hypercube.spark;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.hypercube.SparkSchedulerState;
+import scala.jdk.javaapi.CollectionConverters;
+
+/** The executors of a {@linkplain LocalSpark#cluster local cluster}. Its master replaces one that dies. */
+public record ExecutorProcesses(SparkSession cluster) {
+    public Set<String> ids() {
+        return Set.copyOf(CollectionConverters.asJava(new SparkSchedulerState(cluster.sparkContext()).locations())
+                .keySet());
+    }
+
+    /** Returns whether it was alive, once it is dead. */
+    public boolean kill(String id) {
+        var found = ProcessHandle.current()
+                .children()
+                .filter(child -> commandOf(child).contains("--executor-id " + id + " "))
+                .toList();
+        found.forEach(ProcessHandle::destroyForcibly);
+        found.forEach(process -> process.onExit().join());
+        return !found.isEmpty();
+    }
+
+    /** {@link ProcessHandle.Info} cuts a command short that is as long as an executor's. */
+    private static String commandOf(ProcessHandle process) {
+        try {
+            return Files.readString(Path.of("/proc/" + process.pid() + "/cmdline"))
+                    .replace('\0', ' ');
+        } catch (IOException ended) {
+            return "";
+        }
+    }
+}

@@ -1,0 +1,132 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.join.LocalJoin;
+import hypercube.core.layout.LayoutBuilder;
+import hypercube.core.reduce.SemiJoinReducer;
+import hypercube.core.report.QueryEstimate;
+import hypercube.spark.fuzz.Snapshots;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An executor dies in each phase of a reduced join, which is reduced all the same and keeps to its estimate. */
+@Tag("slow")
+@Timeout(300)
+class LostLayoutTest {
+    private static final int EXECUTORS = 3;
+
+    /** The anti join keeps more rows if its right side loses some, where the ring would keep fewer. */
+    private static final String RINGS = "SELECT a.id, b.id, c.payee " + Hops.RING
+            + " WHERE NOT EXISTS (SELECT 1 FROM flags f WHERE f.account = a.src AND f.flag <> b.id)";
+
+    private static SparkSession cluster;
+
+    @TempDir
+    Path signals;
+
+    private final SparkSession spark = cluster.newSession();
+    private final ExecutorProcesses executors = new ExecutorProcesses(cluster);
+    private Answer expected;
+    private Set<String> before;
+
+    @BeforeAll
+    static void startExecutors() throws IOException {
+        cluster = LocalSpark.cluster(EXECUTORS, 2, 1024, Map.of("spark.hypercube.shards", 7));
+    }
+
+    @AfterAll
+    static void stopExecutors() {
+        cluster.stop();
+    }
+
+    @BeforeEach
+    void awaitExecutors() throws Exception {
+        Eventually.holds("all have come", () -> executors.ids().size() == EXECUTORS);
+        Hops.defineIn(spark);
+        expected = Outcome.pairwise(spark, RINGS);
+        before = executors.ids();
+    }
+
+    @Test
+    void whileTheLayoutIsBuilt() throws Exception {
+        var scan = new Tripwire(signals, LayoutBuilder.class, Tripwire.Effect.CRASH);
+        Snapshots.hold(Hops.rows(spark), Hops.SPLITS, scan).createOrReplaceTempView("hops");
+        survives(RINGS, estimate -> assertTrue(scan.wasReached()));
+    }
+
+    @Test
+    void inAPass() throws Exception {
+        var pass = new Tripwire(signals, SemiJoinReducer.class, Tripwire.Effect.CRASH).defineIn(spark);
+        survives(RINGS + " AND tripwire(b.id) >= 0", estimate -> assertTrue(pass.wasReached()));
+    }
+
+    /** A grid has read the survivors by the time of its estimate, and loses their tiles instead. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void betweenTheEstimateAndTheFetch(boolean inOneCell) throws Exception {
+        chooseWay(inOneCell);
+        var isKilled = new AtomicBoolean();
+        var outcome = survives(RINGS, estimate -> {
+            if (!isKilled.getAndSet(true)) assertTrue(executors.kill(Collections.min(before)));
+        });
+        assertEquals(inOneCell ? 1 : 0, outcome.singleCells());
+        var events = outcome.report().blocks().get(0).events().toString();
+        assertTrue(!inOneCell || events.contains("reduced again"), events);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void inTheRound(boolean inOneCell) throws Exception {
+        chooseWay(inOneCell);
+        var join = new Tripwire(signals, LocalJoin.class, Tripwire.Effect.CRASH).defineIn(spark);
+        var outcome = survives(
+                RINGS.replace(" WHERE NOT", " AND tripwire(xxhash64(a.id, b.id)) <> 0 WHERE NOT"),
+                estimate -> assertFalse(join.wasReached()));
+        assertTrue(join.wasReached());
+        assertEquals(inOneCell ? 1 : 0, outcome.singleCells());
+    }
+
+    @Test
+    void betweenTwoQueries() throws Exception {
+        Outcome.inABatch(spark, RINGS).assertAnswer(expected);
+        assertTrue(executors.kill(Collections.min(before)));
+        assertTrue(survives(RINGS, estimate -> {}).report().layoutRows() > 0);
+    }
+
+    private void chooseWay(boolean inOneCell) {
+        spark.conf().set("spark.hypercube.eager", true);
+        spark.conf().set("spark.hypercube.workers", inOneCell ? 0 : 12);
+    }
+
+    private Outcome survives(String sql, Consumer<QueryEstimate> onEstimate) throws Exception {
+        Hypercube.expect(spark.sql(sql));
+        Outcome outcome;
+        try (var watch = Hypercube.watch(spark, onEstimate)) {
+            outcome = new Outcome(Answer.of(spark.sql(sql)), watch.report());
+        }
+        Eventually.holds("an executor has died", () -> !executors.ids().containsAll(before));
+        var plan = outcome.report().estimate().text();
+        outcome.assertAnswer(expected);
+        assertEquals(1, outcome.reducedBlocks(), plan);
+        assertTrue(outcome.accuracy() <= 1.5, outcome.report().shuffledRows() + " rows after " + plan);
+        return outcome;
+    }
+}
