@@ -114,6 +114,17 @@ class ReducedQueriesTest {
         return new WeakReference<>(query.queryExecution().optimizedPlan());
     }
 
+    /** A gateway publishes the report before the query has ended. */
+    @Test
+    void aSingleCellIsTimedWhileItsQueryIsStillOpen() {
+        var spark = batch(LocalSpark.session(), COUNT);
+        try (var running = Hypercube.scope(spark)) {
+            var cell = reduced(spark, COUNT).report().blocks().get(0);
+            assertTrue(cell.phaseMillis().get("join") > 0);
+            assertEquals(List.of(cell.phaseMillis().get("join")), cell.cellMillis());
+        }
+    }
+
     /** Gives the session a table of its own, and has it expect the queries. */
     private static SparkSession batch(SparkSession spark, String... queries) {
         var rows = spark.sql("""

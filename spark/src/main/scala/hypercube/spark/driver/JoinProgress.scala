@@ -37,12 +37,19 @@ final class JoinProgress(round: Int) {
   }
 
   def report: Option[JoinReport] = {
-    val (estimate, counted, millis) = synchronized((planned, ledger, new LinkedHashMap(phaseMillis)))
+    val (estimate, counted, millis) = synchronized((planned, ledger, millisSoFar))
     estimate.map { block =>
       val none = java.util.List.of[java.lang.Long]()
       counted.fold(new JoinReport(block.workers, round, 0, 0, none, none, millis, java.util.List.of()))(
         _.report(block.workers, round, millis))
     }
+  }
+
+  /** A single cell's join lasts as long as its query, whose report is published before either has ended. */
+  private def millisSoFar: LinkedHashMap[String, java.lang.Long] = {
+    val millis = new LinkedHashMap(phaseMillis)
+    if (current == "join") millis.put(current, (System.nanoTime - sinceNanos) / 1000000)
+    millis
   }
 
   private[spark] def reduced(filterBytes: Long, passes: Int, millis: Long, remarks: Seq[String]): Unit = synchronized {
