@@ -89,6 +89,11 @@ record BatchQueryRecord(
         return runs.stream().mapToLong(QueryAttempt::otherRows).sum();
     }
 
+    @JsonProperty("network_bytes")
+    long networkBytes() {
+        return runs.stream().mapToLong(QueryAttempt::networkBytes).sum();
+    }
+
     @JsonProperty("seconds")
     double seconds() {
         return runs.stream().mapToDouble(QueryAttempt::seconds).sum();

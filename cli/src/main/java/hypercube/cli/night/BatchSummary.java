@@ -75,14 +75,26 @@ public record BatchSummary(
         return queries.stream().mapToLong(BatchQueryRecord::otherRows).sum();
     }
 
+    @JsonProperty("network_bytes")
+    long networkBytes() {
+        return queries.stream().mapToLong(BatchQueryRecord::networkBytes).sum();
+    }
+
     public String text() {
         var text = "%,d of %,d queries complete in %.1f s, from version %d."
                 .formatted(complete(), queries.size(), seconds, version);
         return complete() == 0
                 ? text
                 : text
-                        + " Half were done after %.1f s, and 95%% after %.1f s. Shuffled %,d rows, for which the queries were charged %,d (estimate %,d)."
-                                .formatted(median(), percentile95(), physicalRows(), shuffledRows(), estimatedRows());
+                        + " Half were done after %.1f s, and 95%% after %.1f s. ".formatted(median(), percentile95())
+                        + traffic();
+    }
+
+    private String traffic() {
+        long layoutRows = physicalRows() - shuffledRows();
+        return "The joins shuffled %,d rows (estimate %,d)".formatted(shuffledRows(), estimatedRows())
+                + (layoutRows > 0 ? ", and building the layout moved %,d more".formatted(layoutRows) : "")
+                + ". In all, %,d bytes crossed between machines.".formatted(networkBytes());
     }
 
     private long count(BatchQueryRecord.Status status) {

@@ -25,11 +25,12 @@ record QueryAttempt(
         long shuffledRows,
         long physicalRows,
         long otherRows,
+        long networkBytes,
         String copiedFrom,
         CodedFailure error) {
 
     static QueryAttempt begun(String id, String gateway) {
-        return new QueryAttempt(id, gateway, System.currentTimeMillis(), 0, 0, 0, 0, 0, 0, null, null);
+        return new QueryAttempt(id, gateway, System.currentTimeMillis(), 0, 0, 0, 0, 0, 0, 0, null, null);
     }
 
     /** @param error null if the run succeeded; it then took a millisecond at least, since no time at all means no end */
@@ -47,6 +48,7 @@ record QueryAttempt(
                 rows.path("shuffled_rows").asLong(),
                 rows.path("physical_rows").asLong(),
                 rows.path("other_rows").asLong(),
+                rows.path("network_bytes").asLong(),
                 copiedFrom,
                 error);
     }

@@ -68,7 +68,8 @@ final class ResultCopier {
     /** The estimate and the ledger stay, since they tell how the rows were found. The copy itself cost the engine nothing. */
     private static ObjectNode asCopy(ObjectNode report, String original, String id) {
         report.put("id", id).put(COPIED_FROM, original);
-        report.put("physical_rows", 0).put("other_rows", 0).put("queued_seconds", 0);
+        report.put("physical_rows", 0).put("other_rows", 0).put("network_bytes", 0);
+        report.put("queued_seconds", 0);
         report.putArray("seconds").add(0);
         return report;
     }

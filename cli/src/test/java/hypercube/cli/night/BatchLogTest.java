@@ -30,6 +30,7 @@ class BatchLogTest {
         assertEquals("complete", night.get("status").asText());
         assertEquals(250, night.get("shuffled_rows").asLong());
         assertEquals(200, night.get("estimated_rows").asLong());
+        assertEquals(2000, night.get("network_bytes").asLong());
         assertEquals(3, night.get("completion_seconds_p95").asDouble());
         assertEquals(2, night.at("/queries/0/attempts").asInt());
         assertEquals("SLACK_EXHAUSTED", night.at("/queries/0/runs/0/error/code").asText());
@@ -50,8 +51,19 @@ class BatchLogTest {
         assertNull(night.error());
     }
 
+    @Test
+    void theClosingSentenceTellsTheLayoutsRowsFromTheJoins() {
+        logbook.complete("ada/ring", run("only").ended(report("only", 90), after(1), null), report("only", 90));
+
+        var text = logbook.atTheEnd(Optional.empty()).text();
+        assertEquals(
+                "The joins shuffled 90 rows (estimate 100), and building the layout moved 7 more."
+                        + " In all, 720 bytes crossed between machines.",
+                text.substring(text.indexOf("The joins")));
+    }
+
     private QueryAttempt run(String id) {
-        return new QueryAttempt(id, "gateway", start.toEpochMilli(), 0, 0, 0, 0, 0, 0, null, null);
+        return new QueryAttempt(id, "gateway", start.toEpochMilli(), 0, 0, 0, 0, 0, 0, 0, null, null);
     }
 
     private long after(int seconds) {
@@ -60,6 +72,6 @@ class BatchLogTest {
 
     private static JsonNode report(String id, long shuffledRows) {
         var fields = Map.of("id", id, "estimated_rows", 100, "shuffled_rows", shuffledRows, "result_rows", 5);
-        return Json.read(Json.write(fields), JsonNode.class);
+        return Json.tree(fields).put("physical_rows", shuffledRows + 7).put("network_bytes", 8 * shuffledRows);
     }
 }
