@@ -6,8 +6,8 @@ import java.util.function.Consumer
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.report.{QueryEstimate, QueryReport}
-import hypercube.spark.driver.{JoinProgress, QueryListener}
+import hypercube.core.report.{QueryEstimate, QueryReport, ReductionReport}
+import hypercube.spark.driver.{JoinProgress, QueryListener, ReductionProgress}
 import hypercube.spark.recognise.MultiJoin
 
 /** One query's progress and report. Any thread may read it, also after a failure and after closing. */
@@ -17,6 +17,7 @@ final class QueryStats private[spark] (
     private[spark] val isAside: Boolean = false)
     extends AutoCloseable {
   private var rounds = Vector.empty[JoinProgress]
+  private var reductions = Vector.empty[ReductionProgress]
   private val knownBlocks = mutable.WeakHashMap.empty[MultiJoin, Unit]
   private var plannedBlocks = 0
   private var fallbacks = Vector.empty[String]
@@ -37,14 +38,21 @@ final class QueryStats private[spark] (
       followed.flatMap(_.report).asJava,
       otherRows,
       laidOut,
-      bytes + followed.map(_.networkBytes).sum)
+      bytes + followed.map(_.networkBytes).sum,
+      reduction())
   }
 
-  /** Until it has, the phase and the progress say nothing. */
-  def hasRounds(): Boolean = synchronized(rounds.nonEmpty)
+  /** The layout's estimate and the ceilings, which are known before the layout is built and before the first pass. */
+  def reduction(): ReductionReport = synchronized(reductions).map(_.report).foldLeft(ReductionReport.NONE)(_.and(_))
 
-  /** "surveying", "packing" or "joining". Rows move only in the last, after the estimate. */
-  def phase(): String = synchronized(rounds).lastOption.fold("surveying")(_.phase)
+  /** Until it has, the phase and the progress say nothing. */
+  def hasPhase(): Boolean = reductionPhase.isDefined || synchronized(rounds.nonEmpty)
+
+  /**
+   * "awaiting layout", "reducing", "surveying", "packing" or "joining". The query's rows move only in the last, after the
+   * estimate.
+   */
+  def phase(): String = reductionPhase.orElse(synchronized(rounds).lastOption.map(_.phase)).getOrElse("surveying")
 
   /** Whether the engine keeps the query waiting for others. */
   def isHeldBack(): Boolean = waits.get > 0
@@ -62,6 +70,8 @@ final class QueryStats private[spark] (
 
   private[spark] object listener extends QueryListener {
     override def follow(round: JoinProgress): Unit = QueryStats.this.synchronized(rounds :+= round)
+
+    override def follow(reduction: ReductionProgress): Unit = QueryStats.this.synchronized(reductions :+= reduction)
 
     override def announce(): Unit = onEstimate.accept(estimateSoFar)
 
@@ -94,6 +104,8 @@ final class QueryStats private[spark] (
   }
 
   private[spark] def hasJoin: Boolean = synchronized(rounds.nonEmpty || fallbacks.nonEmpty)
+
+  private def reductionPhase: Option[String] = synchronized(reductions).flatMap(_.phase).lastOption
 
   /** Says so if the query's plan has blocks that are still to be estimated. */
   private def estimateSoFar: QueryEstimate = {

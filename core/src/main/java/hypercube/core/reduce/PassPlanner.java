@@ -115,9 +115,14 @@ final class PassPlanner {
         if (isEmpty()) {
             return List.of();
         }
-        lastPass = isRevising ? revise() : List.of();
-        isRevising = !lastPass.isEmpty();
-        lastPass = isRevising ? lastPass : finish();
+        if (passes >= mostPasses(plan) - 1) {
+            // The ceiling has been promised, and one pass is enough to leave every atom's survivors known.
+            lastPass = orRecount(scansOfUnknownAtoms());
+        } else {
+            List<ShardOperation> revisions = isRevising ? revise() : List.of();
+            isRevising = !revisions.isEmpty();
+            lastPass = isRevising ? revisions : orRecount(finish());
+        }
         passes += lastPass.isEmpty() ? 0 : 1;
         return lastPass;
     }
@@ -304,13 +309,12 @@ final class PassPlanner {
 
     /** What is left to do once revising has stopped. */
     private List<ShardOperation> finish() {
-        List<ShardOperation> scans = distinct(
-                IntStream.of(joined).filter(atom -> !isKnown(atom)).mapToObj(atom -> new Scan(new AtomCopy(atom, 0))));
+        List<ShardOperation> scans = scansOfUnknownAtoms();
         if (!scans.isEmpty()) {
             return scans;
         }
         if (plan.limits().coversOthers()) {
-            return orRecount(updates(links.stream().flatMap(link -> link.atoms.stream())));
+            return updates(links.stream().flatMap(link -> link.atoms.stream()));
         }
         if (hasLookedUp
                 || plan.lookups().isEmpty()
@@ -327,6 +331,11 @@ final class PassPlanner {
                         List.of(lookup.source(), lookup.target()),
                         List.of(new SemiJoin(1, 0, false)),
                         heavyKeys(lookup.source()))));
+    }
+
+    private List<ShardOperation> scansOfUnknownAtoms() {
+        return distinct(
+                IntStream.of(joined).filter(atom -> !isKnown(atom)).mapToObj(atom -> new Scan(new AtomCopy(atom, 0))));
     }
 
     /** A transfer is received in the pass after it, so a reduction cannot end with one. */

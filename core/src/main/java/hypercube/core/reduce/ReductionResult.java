@@ -1,5 +1,6 @@
 package hypercube.core.reduce;
 
+import hypercube.core.report.ReductionFigures;
 import java.io.Serializable;
 import java.util.List;
 
@@ -20,6 +21,10 @@ public record ReductionResult(
      * @param filteredRows about how many pass the atom's own filters
      */
     public record Survivors(int copy, long rows, long filteredRows) implements Serializable {}
+
+    public ReductionFigures figures() {
+        return new ReductionFigures(rows(), passes, filterBytes);
+    }
 
     public long filteredRows() {
         return atoms.stream().mapToLong(Survivors::filteredRows).sum();

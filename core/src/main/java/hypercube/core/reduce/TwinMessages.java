@@ -17,7 +17,18 @@ import java.util.function.ObjIntConsumer;
  * rows, and then their cycle masks if they have any. A message without any row is left out.
  */
 final class TwinMessages {
+    /** A message's header, a section's length and count, and the last word of its bitmap. */
+    private static final int MOST_FRAMING_BYTES = 32;
+
     private TwinMessages() {}
+
+    /**
+     * A ceiling on what all the shards send for one transfer: a bit and a mask for each of the table's rows, and a
+     * section for each pair of shards. A list of gaps is chosen only where it is no longer than the bitmap.
+     */
+    static long mostBytes(long tableRows, int shards) {
+        return tableRows / Byte.SIZE + tableRows * Long.BYTES + (long) shards * shards * MOST_FRAMING_BYTES;
+    }
 
     /** @param transfer tells the messages of one pass apart */
     static void send(

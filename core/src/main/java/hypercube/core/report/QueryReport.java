@@ -11,7 +11,12 @@ import java.util.Map;
  * @param networkBytes all that crossed between executors for the query, the layout's rows included
  */
 public record QueryReport(
-        QueryEstimate estimate, List<JoinReport> blocks, long otherRows, long layoutRows, long networkBytes) {
+        QueryEstimate estimate,
+        List<JoinReport> blocks,
+        long otherRows,
+        long layoutRows,
+        long networkBytes,
+        ReductionReport reduction) {
     public long shuffledRows() {
         return blocks.stream().mapToLong(JoinReport::rows).sum();
     }
@@ -36,6 +41,7 @@ public record QueryReport(
         fields.put(
                 "shuffle_rounds",
                 blocks.stream().mapToInt(JoinReport::round).max().orElse(0));
+        fields.putAll(reduction.fields());
         fields.put("ledgers", blocks.stream().map(JoinReport::fields).toList());
         return fields;
     }

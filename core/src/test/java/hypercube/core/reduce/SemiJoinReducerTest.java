@@ -187,6 +187,12 @@ class SemiJoinReducerTest {
         for (int index = 0; index < plans.size(); index++) {
             var needed = new NeededRows(layout, plans.get(index));
             for (int run = 2 * index; run < 2 * index + 2; run++) {
+                var ceilings =
+                        ReductionCeilings.of(plans.get(index), layout.spec().shards());
+                assertTrue(reduced.get(run).result().rows() <= ceilings.rows(), "more rows than the ceiling");
+                assertTrue(
+                        reduced.get(run).result().filterBytes() <= ceilings.filterBytes(),
+                        "more bytes of filters than the ceiling");
                 effects.add(check(needed, plans.get(index), reduced.get(run)));
                 assertEquals(reduced.get(run).rows(), again.get(run).rows(), "the survivors on other members");
                 assertEquals(

@@ -2,6 +2,7 @@ package hypercube.gateway.query;
 
 import hypercube.core.report.QueryEstimate;
 import hypercube.core.report.QueryReport;
+import hypercube.core.report.ReductionReport;
 import hypercube.gateway.CodedFailure;
 import hypercube.spark.QueryStats;
 import hypercube.store.error.CodedException;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** What is known of one query or load, from its arrival until after its end. Any thread may ask. */
 public final class TrackedQuery {
@@ -31,11 +33,18 @@ public final class TrackedQuery {
         }
     }
 
-    public record Status(State state, String phase, double progress, Optional<QueryEstimate> estimate) {}
+    public record Status(
+            State state, String phase, double progress, Optional<QueryEstimate> estimate, ReductionReport reduction) {
+        /** All that the query has told in advance, in words. */
+        public Optional<String> text() {
+            return Stream.concat(reduction.paragraphs().stream(), estimate.map(QueryEstimate::text).stream())
+                    .reduce((earlier, later) -> earlier + "\n" + later);
+        }
+    }
 
     private static final Duration ANNOUNCEMENT = Duration.ofSeconds(5);
-    private static final QueryReport NO_JOIN =
-            new QueryReport(new QueryEstimate(List.of(), List.of(), List.of()), List.of(), 0, 0, 0);
+    private static final QueryReport NO_JOIN = new QueryReport(
+            new QueryEstimate(List.of(), List.of(), List.of()), List.of(), 0, 0, 0, ReductionReport.NONE);
 
     private final QuerySubmission request;
     private final String session;
@@ -145,11 +154,12 @@ public final class TrackedQuery {
         String phase = phase();
         Optional<QueryEstimate> soFar = Optional.ofNullable(estimate);
         if (running == null) {
-            return new Status(now, now.word(), now == State.COMPLETE ? 1 : 0, soFar);
+            return new Status(now, now.word(), now == State.COMPLETE ? 1 : 0, soFar, report.reduction());
         }
-        return (running.hasRounds() ? Optional.<StageProgress.Stage>empty() : stageProgress.latest())
-                .map(step -> new Status(now, "step " + step.number(), step.fraction(), soFar))
-                .orElseGet(() -> new Status(now, phase, running.progress(), soFar));
+        ReductionReport reduction = running.reduction();
+        return (running.hasPhase() ? Optional.<StageProgress.Stage>empty() : stageProgress.latest())
+                .map(step -> new Status(now, "step " + step.number(), step.fraction(), soFar, reduction))
+                .orElseGet(() -> new Status(now, phase, running.progress(), soFar, reduction));
     }
 
     public QueryReport report() {

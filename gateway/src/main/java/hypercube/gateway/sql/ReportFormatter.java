@@ -27,7 +27,8 @@ final class ReportFormatter {
     }
 
     static String of(QueryReport report) {
-        var text = new StringBuilder(report.estimate().text());
+        var text = new StringBuilder(String.join("", report.reduction().paragraphs()));
+        text.append(report.estimate().text());
         List<JoinEstimate> planned = report.estimate().blocks();
         for (int i = 0; i < Math.min(planned.size(), report.blocks().size()); i++) {
             String title = planned.size() == 1 ? "What happened" : "What happened, join " + (i + 1);

@@ -24,7 +24,7 @@ final class StatusProcedures {
     static final String REPORT_COLUMNS = "report STRING, text STRING";
 
     private static final String STATUS_COLUMNS =
-            "state STRING, phase STRING, progress DOUBLE, estimate STRING, text STRING";
+            "state STRING, phase STRING, progress DOUBLE, estimate STRING, text STRING, layout STRING, ceilings STRING";
     private static final long MAX_WAIT_MILLIS = 30_000;
 
     /** A client has a streamed query's last row a moment before the query has ended here. */
@@ -71,7 +71,7 @@ final class StatusProcedures {
                 ? call.serverContext().queries().await(call.user().name(), id.get(), wait)
                 : call.serverContext().queries().latest(call.session().sessionUUID());
         if (query.isEmpty()) {
-            return ProcedureResult.row(STATUS_COLUMNS, "unknown", "unknown", 0.0, null, null);
+            return ProcedureResult.row(STATUS_COLUMNS, "unknown", "unknown", 0.0, null, null, null, null);
         }
         TrackedQuery.Status status = query.get().awaitStatus(wait);
         return ProcedureResult.row(
@@ -80,7 +80,15 @@ final class StatusProcedures {
                 status.phase(),
                 status.progress(),
                 status.estimate().map(QueryEstimate::fields).map(Json::write).orElse(null),
-                status.estimate().map(QueryEstimate::text).orElse(null));
+                status.text().orElse(null),
+                status.reduction()
+                        .layout()
+                        .map(cost -> Json.write(cost.fields()))
+                        .orElse(null),
+                status.reduction()
+                        .ceilings()
+                        .map(most -> Json.write(most.fields()))
+                        .orElse(null));
     }
 
     private static ProcedureResult report(ProcedureCall call) throws InterruptedException {

@@ -9,6 +9,7 @@ import hypercube.core.report.JoinEstimate.AtomEstimate;
 import hypercube.core.report.JoinReport;
 import hypercube.core.report.QueryEstimate;
 import hypercube.core.report.QueryReport;
+import hypercube.core.report.ReductionReport;
 import hypercube.gateway.Json;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,6 +136,12 @@ class ReportPageTest {
                 rows.stream().map(each -> each / 50 + random.nextInt(400)).toList(),
                 Map.of("survey", 900L, "plan", 40L, "shuffle", 2000L, "join", 4000L),
                 number == 7 ? List.of(lost) : List.of());
-        return new QueryReport(new QueryEstimate(List.of(estimate), List.of(), List.of()), List.of(ledger), 0, 0, 0);
+        return new QueryReport(
+                new QueryEstimate(List.of(estimate), List.of(), List.of()),
+                List.of(ledger),
+                0,
+                0,
+                0,
+                ReductionReport.NONE);
     }
 }

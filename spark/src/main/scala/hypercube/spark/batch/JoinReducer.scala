@@ -11,7 +11,7 @@ import scala.util.control.NonFatal
 
 import hypercube.core.reduce._
 import hypercube.spark.codegen.SessionSettings
-import hypercube.spark.driver.{DriverRuntime, HypercubeConf, QueryListener}
+import hypercube.spark.driver.{DriverRuntime, HypercubeConf, QueryListener, ReductionProgress}
 import hypercube.spark.recognise.{CubeJoin, MultiJoin, RowPath, TableJoinGraph, TableSnapshot}
 import hypercube.spark.scope.QueryScope
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
@@ -32,9 +32,11 @@ private final class JoinReducer(
   private val cache = LayoutCache.of(session.sparkContext)
   private val batch = cache.batchOf(session)
   private val settings = SessionSettings.of(session)
+  private val progress = new ReductionProgress
 
   /** The reduced block, or a note on why it is not reduced if that may surprise. */
   def reduce(cube: CubeJoin, above: Seq[Join]): Either[Option[String], ReducedJoin] = try {
+    listener.follow(progress)
     for {
       layout <- layoutFor(cube.block)
       join <- JoinReducer.read(session, cube, above)(layout.definition.indexOf(_).isDefined).toRight(None)
@@ -42,12 +44,13 @@ private final class JoinReducer(
     } yield reduced
   } catch {
     case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
-  }
+  } finally progress.end()
 
   /** Only a query of a batch waits for a layout. */
   private def layoutFor(block: MultiJoin): Either[Option[String], ClusterLayout] = batch match {
     case Some(own) =>
       var chosen: Either[String, ClusterLayout] = null
+      progress.awaitingLayout(None)
       listener.heldBack { chosen = own.layout(choose) }
       chosen
         .filterOrElse(_.isWorthAwaiting, "the batch's layout could not be kept")
@@ -74,6 +77,7 @@ private final class JoinReducer(
       tries: Int): Either[Option[String], ReducedJoin] = {
     val outcome =
       try {
+        if (batch.isDefined && layout.ready.isEmpty) progress.awaitingLayout(Some(layout.definition.estimate))
         val generation = if (batch.isDefined) Some(layout.generation().get()) else layout.ready
         Some(generation.toRight(None).flatMap(reduceOn(join, layout, _, isRepeat = tries < JoinReducer.Tries)))
       } catch {
@@ -92,6 +96,7 @@ private final class JoinReducer(
     Either.cond(planner.hasLinks, (), None).flatMap { _ =>
       val plan = planner.plan(limits(layout, coversOthers = false))
       val cover = coversOf(layout, generation).flatMap(_.coverFor(plan).toScala)
+      progress.reducing(ReductionCeilings.of(plan, cover.toJava, layout.definition.spec.shards))
       val start = System.nanoTime
       val (reduction, run, covering) =
         try await(layout, generation, plan, cover)
@@ -101,6 +106,7 @@ private final class JoinReducer(
             await(layout, generation, plan, None)
         }
       val millis = (System.nanoTime - start) / 1000000
+      progress.measured(run.ofCover.foldLeft(run.result.figures)(_ plus _.figures.withoutRows))
       listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
       val notes = lost.toSeq ++ built ++ covering.map(JoinReducer.describe(_, run.ofCover)) :+
         s"Semi-joins over the layout ${JoinReducer.describe(run.result)}."

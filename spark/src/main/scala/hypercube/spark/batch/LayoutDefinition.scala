@@ -1,6 +1,7 @@
 package hypercube.spark.batch
 
 import hypercube.core.layout.{LayoutSpec, TableSample}
+import hypercube.core.report.LayoutEstimate
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.recognise.{TableKey, TableRead, TableSnapshot}
@@ -55,6 +56,8 @@ private final case class LayoutDefinition(
 
   /** A forecast of the memory that it takes. */
   def bytes: Long = tables.map(_.bytes).sum
+
+  def estimate: LayoutEstimate = new LayoutEstimate(movedRows, bytes)
 
   def indexOf(table: TableSnapshot): Option[Int] = Some(tables.indexWhere(_.copies.table == table)).filter(_ >= 0)
 }

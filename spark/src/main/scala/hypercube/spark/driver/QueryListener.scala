@@ -6,6 +6,9 @@ trait QueryListener {
   /** Charges the query for a round. */
   def follow(round: JoinProgress): Unit
 
+  /** Has the query tell of a block's reduction, which comes before that block's round. */
+  def follow(reduction: ReductionProgress): Unit
+
   /** Takes back a round that has moved no row for the query. */
   def forget(round: JoinProgress): Unit
 

@@ -1,0 +1,36 @@
+package hypercube.spark.driver
+
+import java.util.Optional
+
+import hypercube.core.report.{LayoutEstimate, ReductionFigures, ReductionReport}
+
+/**
+ * How far one block's reduction has come, and what it has told in advance. One thread writes it, and any may read it.
+ *
+ * A reduction that is repeated after a loss is the same reduction, so its figures replace the earlier ones.
+ */
+final class ReductionProgress {
+  @volatile private var current: Option[String] = None
+  @volatile private var told = ReductionReport.NONE
+
+  /** None before the block waits for a layout or is reduced, and afterwards. */
+  def phase: Option[String] = current
+
+  def report: ReductionReport = told
+
+  /** @param layout None while it is still being chosen */
+  private[spark] def awaitingLayout(layout: Option[LayoutEstimate]): Unit = {
+    layout.foreach(cost => told = new ReductionReport(Optional.of(cost), told.ceilings, told.measured))
+    current = Some("awaiting layout")
+  }
+
+  private[spark] def reducing(ceilings: ReductionFigures): Unit = {
+    told = new ReductionReport(told.layout, Optional.of(ceilings), told.measured)
+    current = Some("reducing")
+  }
+
+  private[spark] def measured(figures: ReductionFigures): Unit =
+    told = new ReductionReport(told.layout, told.ceilings, Optional.of(figures))
+
+  private[spark] def end(): Unit = current = None
+}
