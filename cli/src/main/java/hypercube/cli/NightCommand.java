@@ -3,9 +3,12 @@ package hypercube.cli;
 import hypercube.cli.client.FailoverSession;
 import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.client.ResultDestination;
+import hypercube.cli.night.BatchExplanation;
 import hypercube.cli.night.BatchOptions;
 import hypercube.cli.night.BatchQuery;
 import hypercube.cli.night.BatchRunner;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,11 +35,16 @@ final class NightCommand extends ClientCommand {
 
     @Option(
             names = "--out",
-            required = true,
             paramLabel = "DIR",
-            description = "Gets night.json, and the result of a/b.sql in a/b/. "
-                    + "A plain path is on this machine; a URL is written by the cluster.")
+            description =
+                    "Gets night.json, and the result of a/b.sql in a/b/. "
+                            + "A plain path is on this machine; a URL is written by the cluster. Only --explain can do without.")
     String out;
+
+    @Option(
+            names = "--explain",
+            description = "Only show the night's plan and a rough forecast. No join runs, and nothing is written.")
+    boolean explain;
 
     @Option(
             names = "--deadline",
@@ -89,6 +97,27 @@ final class NightCommand extends ClientCommand {
                 !noShare,
                 Optional.ofNullable(parallel),
                 Duration.ofSeconds(patienceSeconds));
+        if (explain) {
+            explain(terms, console, gateways, watcher);
+        } else if (out == null) {
+            throw new CodedException(ErrorCode.BAD_OPTION, "A night needs --out DIR for its results.");
+        } else {
+            run(terms, console, gateways);
+        }
+    }
+
+    private void explain(BatchOptions terms, Console console, FailoverSession gateways, ProgressWatcher watcher)
+            throws IOException {
+        var queries = BatchQuery.allIn(batch);
+        options.applyTo(gateways);
+        var plan = BatchExplanation.of(queries, terms, gateways, watcher);
+        console.result(plan.fields(), plan.text());
+        plan.error().ifPresent(why -> {
+            throw why.exception();
+        });
+    }
+
+    private void run(BatchOptions terms, Console console, FailoverSession gateways) throws IOException {
         var night = new BatchRunner(
                 BatchQuery.allIn(batch), ResultDestination.of(out), terms, gateways, console.progress());
         options.applyTo(gateways);

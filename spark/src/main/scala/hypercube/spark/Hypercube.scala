@@ -3,14 +3,15 @@ package hypercube.spark
 import java.util.Optional
 import java.util.function.{BooleanSupplier, Consumer}
 
+import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
-import hypercube.core.report.{QueryEstimate, QueryReport}
-import hypercube.spark.batch.JoinReducer
+import hypercube.core.report.{BatchPlan, QueryEstimate, QueryReport}
+import hypercube.spark.batch.{BatchExplainer, JoinReducer}
 import hypercube.spark.driver.DriverRuntime
 import hypercube.spark.scope.{QueryScopes, ScopeHandle}
 import org.apache.spark.SparkContext
-import org.apache.spark.sql.{Dataset, SparkSession}
+import org.apache.spark.sql.{Dataset, SparkSession, classic}
 
 /** What a program beside the driver can ask of the engine. */
 object Hypercube {
@@ -28,6 +29,30 @@ object Hypercube {
     val session = query.queryExecution.sparkSession
     if (HypercubeSettings.tuning(session.sessionState.conf).reduce) {
       session.withActive(JoinReducer.expect(session, query.queryExecution.optimizedPlan))
+    }
+  }
+
+  /**
+   * How these queries of the session would be run as a batch. It samples their tables, and collects statistics for the
+   * queries that would not be reduced. No row moves, and no layout is built or dropped.
+   *
+   * @param queries by name
+   * @param digests by name, a text that only equal queries have in common. A query without one runs for itself
+   */
+  def explainBatch(
+      session: classic.SparkSession,
+      queries: java.util.Map[String, _ <: Dataset[_]],
+      digests: java.util.Map[String, String]): BatchPlan = QueryStatsRegistry.aside(session) {
+    val conf = session.sessionState.conf
+    session.withActive {
+      new BatchExplainer(
+        session,
+        queries.asScala.toSeq.sortBy(_._1).map { case (name, query) => name -> query.queryExecution.optimizedPlan },
+        digests.asScala.toMap,
+        HypercubeSettings.tuning(conf),
+        HypercubeSettings.isEnabled(conf),
+        ExplainCube.estimate(session, _)
+      ).plan()
     }
   }
 

@@ -6,7 +6,6 @@ import hypercube.gateway.CodedFailure;
 import hypercube.gateway.page.ReportPage;
 import hypercube.store.error.ErrorCode;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,13 +39,8 @@ final class BatchLog {
         return version;
     }
 
-    /** The first time that the clock shows the deadline after the night's start. */
     Optional<Instant> deadline() {
-        var local = start.atZone(ZoneId.systemDefault());
-        return terms.deadline()
-                .map(time -> (time.isAfter(local.toLocalTime()) ? local : local.plusDays(1))
-                        .with(time)
-                        .toInstant());
+        return terms.deadlineAfter(start);
     }
 
     synchronized void record(String name, QueryAttempt run) {

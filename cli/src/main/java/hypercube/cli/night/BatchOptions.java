@@ -1,7 +1,9 @@
 package hypercube.cli.night;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.util.Optional;
 
 /**
@@ -20,6 +22,14 @@ public record BatchOptions(
         Duration patience) {
 
     public static final int PATIENCE_SECONDS = 120;
+
+    /** The first time that the clock shows the deadline after the night's start. */
+    Optional<Instant> deadlineAfter(Instant start) {
+        var local = start.atZone(ZoneId.systemDefault());
+        return deadline.map(time -> (time.isAfter(local.toLocalTime()) ? local : local.plusDays(1))
+                .with(time)
+                .toInstant());
+    }
 
     public static BatchOptions usualFor(long version) {
         var patience = Duration.ofSeconds(PATIENCE_SECONDS);

@@ -1,5 +1,6 @@
 package hypercube.core.layout;
 
+import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.RowSets;
 import hypercube.core.tile.TileBlockWriter;
 import java.io.Serializable;
@@ -23,6 +24,14 @@ public final class LocalLayout {
      * @param extremes by column
      */
     public record TableSummary(long rows, List<ColumnExtremes> extremes) implements Serializable {
+        /** Of these rows alone. If they are a sample, no answer may rely on it. */
+        public static TableSummary of(ColumnarRows rows) {
+            int[] all = IntStream.range(0, rows.size()).toArray();
+            var extremes = Stream.of(rows.columns())
+                    .map(column -> PackedColumn.of(column, all).extremes());
+            return new TableSummary(rows.size(), extremes.toList());
+        }
+
         public TableSummary and(TableSummary other) {
             var both = IntStream.range(0, extremes.size())
                     .mapToObj(column -> extremes.get(column).and(other.extremes.get(column)));

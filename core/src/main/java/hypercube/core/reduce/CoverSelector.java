@@ -70,12 +70,7 @@ public final class CoverSelector {
         return isEager || start(query) >= Math.max(CHEAP_FRACTION, start(CoveringQuery.coreOf(query)) / LEADS);
     }
 
-    /** The part of its table that the most selective atom has. */
     private double start(ReductionPlan plan) {
-        return plan.atoms().stream()
-                .limit(plan.atoms().size() - plan.lookups().size())
-                .mapToDouble(selectivity)
-                .min()
-                .orElseThrow();
+        return plan.startingFraction(selectivity);
     }
 }

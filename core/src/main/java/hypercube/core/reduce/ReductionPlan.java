@@ -4,6 +4,7 @@ import hypercube.core.query.InequalityBound;
 import hypercube.core.tile.RangeFilter;
 import java.io.Serializable;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
 /**
  * What every tuple of a join must satisfy, as far as a layout can test it. Columns are numbered as in the layout.
@@ -54,6 +55,16 @@ public record ReductionPlan(
 
     public ReductionPlan startingFrom(Cover other) {
         return new ReductionPlan(atoms, links, lookups, bounds, other, limits);
+    }
+
+    /** The atoms without those of the lookups. */
+    List<Relation> joinedAtoms() {
+        return atoms.subList(0, atoms.size() - lookups.size());
+    }
+
+    /** The part of its table that the most selective atom has. */
+    double startingFraction(ToDoubleFunction<Relation> selectivity) {
+        return joinedAtoms().stream().mapToDouble(selectivity).min().orElseThrow();
     }
 
     boolean isLookedUp(int atom) {

@@ -44,6 +44,7 @@ final class QueryProcedures {
                     ANALYST,
                     List.of(SQL, ID),
                     withQuery(QueryProcedures::explain)),
+            ExplainBatchProcedure.PROCEDURE,
             new Procedure(
                     "explain_analyze",
                     "Runs a query, drops its rows, and sets what happened beside the estimate.",

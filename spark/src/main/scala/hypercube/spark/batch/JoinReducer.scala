@@ -187,14 +187,20 @@ private[spark] object JoinReducer {
   private val decided = mutable.WeakHashMap.empty[MultiJoin, Either[Option[String], ReducedJoin]]
 
   /** Notes the query's joins as part of its session's batch. */
-  def expect(session: SparkSession, optimised: LogicalPlan): Unit = {
+  def expect(session: SparkSession, optimised: LogicalPlan): Unit =
+    joinsOf(session, optimised).foreach(LayoutCache.of(session.sparkContext).expect(session, _))
+
+  /** Those of the query's blocks that read tables which can be laid out. */
+  private[batch] def joinsOf(session: SparkSession, optimised: LogicalPlan): Seq[ExpectedJoin] = {
+    val found = Seq.newBuilder[ExpectedJoin]
     def visit(plan: LogicalPlan): Unit = RowPath.of(plan) match {
       case RowPath(cube: CubeJoin, _, _, joins) =>
-        read(session, cube, joins.map(_._1))(_ => true).foreach(LayoutCache.of(session.sparkContext).expect(session, _))
+        found ++= read(session, cube, joins.map(_._1))(_ => true)
         (joins.map(_._1.right) ++ cube.block.sources.map(_.plan)).foreach(visit)
       case path => (path.joins.map(_._1.right) ++ path.leaf.children).foreach(visit)
     }
     (optimised +: optimised.subqueriesAll).foreach(visit)
+    found.result()
   }
 
   def isInBatch(session: SparkSession): Boolean = LayoutCache.of(session.sparkContext).batchOf(session).isDefined

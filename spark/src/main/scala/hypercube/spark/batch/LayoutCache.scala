@@ -50,15 +50,15 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
     try {
       val cluster = clusterSize
       capacityBytes = cluster.layoutBytes
-      val known = layouts.find { layout =>
-        wanted.forall(copies => layout.definition.tables.exists(_.copies.serves(copies))) &&
-        conf.shards.forall(_ == layout.definition.spec.shards)
-      }
-      val layout = known.toRight(()).left.flatMap(_ => design(session, wanted, cluster, conf))
+      val layout = findOrDesign(session, wanted, cluster, conf)
       layout.foreach(keep)
       layout
     } finally designing.unlock()
   }
+
+  /** What [[layoutFor]] would give now. It gets no place in memory, and takes none from another. */
+  def preview(session: SparkSession, joins: Seq[ExpectedJoin], conf: HypercubeConf): Either[String, ClusterLayout] =
+    findOrDesign(session, LayoutDesigner.copies(joins), clusterSize, conf)
 
   /**
    * Whether the layout has a place in memory. Those that were wanted longest ago make room for it, but none that a query
@@ -76,6 +76,18 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
       dropped.foreach(_.retire())
     }
     layouts.contains(wanted)
+  }
+
+  private def findOrDesign(
+      session: SparkSession,
+      wanted: Seq[TableCopies],
+      cluster: ClusterSize,
+      conf: HypercubeConf) = {
+    val known = layouts.find { layout =>
+      wanted.forall(copies => layout.definition.tables.exists(_.copies.serves(copies))) &&
+      conf.shards.forall(_ == layout.definition.spec.shards)
+    }
+    known.toRight(()).left.flatMap(_ => design(session, wanted, cluster, conf))
   }
 
   private def design(session: SparkSession, wanted: Seq[TableCopies], cluster: ClusterSize, conf: HypercubeConf) =
