@@ -28,7 +28,7 @@ public record QueryFingerprint(String hash, boolean executes) {
     private static final int HASH_DIGITS = 32;
 
     private static final Pattern QUERY_CALL = Pattern.compile(
-            "(?i)\\s*+CALL\\s++(?:\\w++\\.)?(?:(?<plans>check|explain)|explain_analyze|show|run)\\s*+\\(");
+            "(?i)\\s*+CALL\\s++(?:\\w++\\.)?(?:(?<plans>check|explain|explain_batch)|explain_analyze|show|run)\\s*+\\(");
 
     /** Clients need these to keep a session going, so they must never be refused or kept waiting. Loads are calls too. */
     private static final Pattern EXEMPT = Pattern.compile("(?i)\\s*+(CALL|SET|RESET|USE|CREATE|ALTER|DROP|DECLARE)\\b");
@@ -57,8 +57,8 @@ public record QueryFingerprint(String hash, boolean executes) {
     private static Optional<QueryFingerprint> ofSql(UserContext user, SQL sql, boolean executes) {
         var call = QUERY_CALL.matcher(sql.getQuery());
         if (call.lookingAt()) {
-            var text = sql.getNamedArgumentsOrDefault("sql", Expression.getDefaultInstance())
-                    .getLiteral();
+            var batch = sql.getNamedArgumentsOrDefault("queries", Expression.getDefaultInstance());
+            var text = sql.getNamedArgumentsOrDefault("sql", batch).getLiteral();
             return Optional.of(of(user, call.group("plans") == null, text.hasString() ? text.getString() : sql));
         } else if (EXEMPT.matcher(sql.getQuery()).lookingAt()) {
             return Optional.empty();

@@ -72,6 +72,10 @@ class QuarantineTest {
                 new QueryFingerprint(plain.hash(), false),
                 fingerprint("ann", "CALL check(:sql)", Map.of("sql", "SELECT 1"))
                         .orElseThrow());
+        String batch = "CALL explain_batch(queries => :queries, id => :id)";
+        assertEquals(
+                fingerprint("ann", batch, Map.of("queries", "{}", "id", "one")).orElseThrow(),
+                fingerprint("ann", batch, Map.of("queries", "{}", "id", "two")).orElseThrow());
         assertNotEquals(plain, fingerprint("bob", "SELECT 1", Map.of()).orElseThrow());
         assertNotEquals(
                 fingerprint("ann", "SELECT :x", Map.of("x", "1")), fingerprint("ann", "SELECT :x", Map.of("x", "2")));
