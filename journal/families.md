@@ -1,5 +1,7 @@
 # One round for many queries
 
+Families were removed after `d414503`. [Covering queries](reduce-then-join.md) share filters instead of tuples.
+
 ## The problem
 
 On 64 VMs the night was bound by the joins' CPU, and stopped at 56 of 200 queries after 545 s. Twenty of its queries are the same

@@ -1,5 +1,7 @@
 # What a night's queries share
 
+The resident columns were removed after `d414503`. [The layout](reduce-then-join.md) has taken their place.
+
 ## The problem
 
 Sixty percent of a night's queries keep a few thousand rows out of all the transfers. Each needs several passes: one to count, one
