@@ -23,6 +23,9 @@ final class PredicateCache {
     static final int CAPACITY = 32;
     private static final int BATCH_ROWS = 4096;
 
+    /** Rows that are picked here and there cost so many times as much as rows that are read in order. */
+    private static final int WORTH_EVALUATING_ALL = 4;
+
     private final Map<Long, CachedPredicate> recent = new LinkedHashMap<>(CAPACITY, 0.75f, true) {
         @Override
         protected boolean removeEldestEntry(Map.Entry<Long, CachedPredicate> eldest) {
@@ -56,7 +59,8 @@ final class PredicateCache {
             long[] passing = memo.passing;
             if (passing == null) {
                 long before = memo.evaluatedRows.getAndAdd(count);
-                if (before < shard.size() && before + count >= shard.size()) {
+                long enough = shard.size() / WORTH_EVALUATING_ALL;
+                if (before <= enough && before + count > enough) {
                     memo.passing = evaluateAll(shard);
                 }
                 return evaluate(shard, rows, count);

@@ -5,7 +5,7 @@ import java.util.function.{Function => JavaFunction, IntPredicate}
 import hypercube.core.reduce.RowPredicate
 import hypercube.core.tile.{ColumnarRows, RowSets}
 import org.apache.commons.lang3.SerializationUtils
-import org.apache.spark.sql.catalyst.expressions.Expression
+import org.apache.spark.sql.catalyst.expressions.{BasePredicate, Expression}
 
 /**
  * A filter that Spark's generated code evaluates for a reduction.
@@ -19,9 +19,21 @@ final case class LayoutPredicate(id: Long, columns: Array[Int], condition: Expre
   override def compile(): JavaFunction[ColumnarRows, IntPredicate] = {
     val predicate = settings.applyTo(GeneratedCode.predicate(SerializationUtils.clone(Tuple1(condition))._1))
     rows => {
-      val view = new ColumnarRowView(rows)
-      val passing = settings.applyTo(RowSets.keep(RowSets.all(rows.size), row => predicate.eval(view.at(row))))
+      val passing = settings.applyTo(LayoutPredicate.passing(predicate, rows))
       row => RowSets.has(passing, row)
     }
+  }
+}
+
+object LayoutPredicate {
+  private def passing(predicate: BasePredicate, rows: ColumnarRows): Array[Long] = {
+    val view = new ColumnarRowView(rows)
+    val bits = RowSets.none(rows.size)
+    var row = 0
+    while (row < rows.size) {
+      bits(row >>> 6) |= (if (predicate.eval(view.at(row))) 1L else 0L) << row
+      row += 1
+    }
+    bits
   }
 }
