@@ -24,7 +24,7 @@ public final class DuckDb implements AutoCloseable {
         execute("SET default_null_order = 'nulls_first_on_asc_last_on_desc'");
     }
 
-    public void execute(String sql) throws SQLException {
+    public synchronized void execute(String sql) throws SQLException {
         try (var statement = connection.createStatement()) {
             statement.execute(sql);
         }
@@ -41,10 +41,20 @@ public final class DuckDb implements AutoCloseable {
         }
     }
 
-    public Answer answer(String sql) throws SQLException {
+    public synchronized Answer answer(String sql) throws SQLException {
         try (var statement = connection.createStatement()) {
             statement.setQueryTimeout((int) patience.toSeconds());
             return Answer.of(statement.executeQuery(sql));
+        }
+    }
+
+    /** By the slower plan that follows the text, since DuckDB's optimiser has bugs of its own. */
+    public synchronized Answer answerAsWritten(String sql) throws SQLException {
+        execute("PRAGMA disable_optimizer");
+        try {
+            return answer(sql);
+        } finally {
+            execute("PRAGMA enable_optimizer");
         }
     }
 

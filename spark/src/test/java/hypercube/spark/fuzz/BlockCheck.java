@@ -99,15 +99,12 @@ record BlockCheck(Engines engines, Query query) implements Check {
         try {
             return engines.askStockSpark(query.unlimitedSql());
         } catch (Exception raised) {
-            var settings = engines.stock.conf();
-            if (!isArithmetic(raised) || settings.get(Case.ANSI).equals("false")) throw raised;
+            if (!isArithmetic(raised) || engines.stock.conf().get(Case.ANSI).equals("false")) throw raised;
             traits.add(Excuse.ORACLE_OVERFLOWS.words);
-            settings.set(Case.ANSI, false);
-            try {
-                return engines.askStockSpark(query.unlimitedSql());
-            } finally {
-                settings.unset(Case.ANSI);
-            }
+            // Other queries of a batch may be using the session.
+            var wrapping = ((org.apache.spark.sql.classic.SparkSession) engines.stock).cloneSession();
+            wrapping.conf().set(Case.ANSI, false);
+            return Answer.of(wrapping.sql(query.unlimitedSql()));
         }
     }
 

@@ -2,6 +2,7 @@ package hypercube.spark.fuzz;
 
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** All that decides an answer: the tables, the settings and the query. */
 record Case(Database database, Map<String, String> settings, Statement query) {
@@ -26,7 +27,7 @@ record Case(Database database, Map<String, String> settings, Statement query) {
         for (String means : new String[] {"skew", "prune", "fold", "bands"}) {
             if (dice.chance(0.15)) settings.put("spark.hypercube." + means, "false");
         }
-        if (dice.chance(0.4) || Storage.NIGHT) settings.put(SHARE, "true");
+        if (dice.chance(0.4)) settings.put(SHARE, "true");
         if (dice.chance(0.15)) settings.put(ZONE, dice.pick("Europe/London", "Pacific/Kiritimati"));
         if (dice.chance(0.15)) settings.put(ANSI, "false");
         if (dice.chance(0.5)) settings.put("spark.sql.adaptive.enabled", "false");
@@ -36,6 +37,19 @@ record Case(Database database, Map<String, String> settings, Statement query) {
         if (dice.chance(0.85)) {
             settings.put("spark.sql.codegen.wholeStage", "false");
             settings.put("spark.sql.codegen.factoryMode", "NO_CODEGEN");
+        }
+        return settings;
+    }
+
+    /** Reduction is forced on. Half of the batches have covering queries, and most allow the single cell. */
+    static Map<String, String> drawBatchSettings(Dice dice) {
+        var settings = drawSettings(dice);
+        settings.put("spark.hypercube.eager", "true");
+        settings.put("spark.hypercube.shards", "" + dice.pick(1, 2, 3, 3, 4, 7, 16));
+        settings.put(SHARE, "" + dice.chance(0.5));
+        settings.computeIfPresent("spark.hypercube.workers", (name, any) -> "" + dice.between(2, 12));
+        if (dice.chance(0.8)) {
+            Stream.of("workers", "slices", "cellMemory").forEach(name -> settings.remove("spark.hypercube." + name));
         }
         return settings;
     }

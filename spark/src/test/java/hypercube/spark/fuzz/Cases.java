@@ -1,8 +1,10 @@
 package hypercube.spark.fuzz;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /** Draws the case that a seed names. Most random joins are empty or huge, so DuckDB counts each and most are drawn again. */
 final class Cases {
@@ -14,16 +16,25 @@ final class Cases {
 
     private static final int MOST_INNER_ROWS = Database.LARGEST_TABLE;
 
+    private static final int MOST_RELATIVES = 9;
+
     private final Engines engines;
     private final boolean nested;
     private final Database database;
 
     /** @param number of the database, which serves the seeds from {@code number * SEEDS_PER_DATABASE} on */
     Cases(Engines engines, long number) {
-        var dice = new Dice(~number);
+        this(engines, number % BLOCK_PERIOD != 0, new Dice(~number));
+    }
+
+    Cases(Engines engines, boolean nested, Dice dice) {
         this.engines = engines;
-        this.nested = number % BLOCK_PERIOD != 0;
+        this.nested = nested;
         this.database = nested ? Database.drawPlain(dice) : Database.draw(dice);
+    }
+
+    Database database() {
+        return database;
     }
 
     Case draw(long seed) throws SQLException {
@@ -31,6 +42,43 @@ final class Cases {
         var settings = Case.drawSettings(dice);
         engines.load(database);
         return new Case(database, settings, nested ? nestedQuery(dice) : block(dice, settings.containsKey(Case.ANSI)));
+    }
+
+    /** Queries for one batch, over whichever part of the database is loaded. Blocks come in groups of one shape. */
+    List<Statement> related(Dice dice, int count, boolean wrapsOnOverflow) {
+        List<Statement> queries = new ArrayList<>();
+        while (queries.size() < count) {
+            if (nested) {
+                var query = nestedQuery(dice);
+                queries.add(new NestedQuery(query.syntax(), query.form(), Action.COLLECT));
+                continue;
+            }
+            var first = block(dice, wrapsOnOverflow);
+            queries.add(first);
+            Stream.generate(() -> relative(dice, first))
+                    .limit(MOST_RELATIVES)
+                    .filter(query ->
+                            engines.count(query.join().sql(), Court.MOST_ROWS).orElse(Integer.MAX_VALUE)
+                                    <= Court.MOST_ROWS)
+                    .filter(query -> engines.count("FROM (" + query.sql() + ")", Court.MOST_ROWS)
+                                    .orElse(Integer.MAX_VALUE)
+                            <= Court.MOST_ROWS)
+                    .filter(query -> !queries.contains(query))
+                    .forEach(queries::add);
+        }
+        return List.copyOf(queries.subList(0, count));
+    }
+
+    /** The same equalities, with other constants, perhaps one condition more or less, and perhaps another result. */
+    private Query relative(Dice dice, Query first) {
+        var join = first.join().relative(dice);
+        var tests = new ArrayList<>(join.tests());
+        if (!tests.isEmpty() && dice.chance(0.25)) tests.remove(dice.pick(tests));
+        if (tests.isEmpty() || dice.chance(0.4)) tests.add(new Joins(dice, database).oneMoreTest(join.atoms()));
+        join = join.withConditions(join.keys(), tests);
+        return dice.chance(0.5)
+                ? first.withJoin(join)
+                : dice.chance(0.5) ? Query.draw(dice, database, join) : Query.drawLookup(dice, database, join);
     }
 
     private Query block(Dice dice, boolean wrapsOnOverflow) {

@@ -9,45 +9,54 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.SparkThrowable;
 import org.apache.spark.sql.SparkSession;
 
-/** Tries cases, one at a time. An error is a failure, unless stock Spark, which has none of our rules, raises it too. */
+/** Tries cases. An error is a failure, unless stock Spark, which has none of our rules, raises it too. */
 record Court(Engines engines) {
     static final int MOST_ROWS = 5000 + Database.LARGEST_TABLE;
 
     static final String NOT_EMPTY = "not empty";
     static final String IN_THE_CUBE = "blocks in the cube";
+    static final String REDUCED = "blocks reduced";
+    static final String IN_ONE_CELL = "blocks reduced to a single cell";
+    static final String MET_A_LOSS = "ran while an executor was lost";
 
     /** Each of a block's joins is counted, which can only understate the cube's share. */
     static final String LEFT_TO_SPARK = "inner joins left to Spark";
 
     Verdict hear(Case trial) throws SQLException {
         engines.load(trial.database());
-        engines.set("spark.sql.shuffle.partitions", "2");
-        trial.settings().forEach(engines::set);
-        try {
-            return hear(trial, Check.of(engines, trial.query()));
-        } finally {
-            trial.settings().keySet().forEach(engines::unset);
-            engines.set(Case.ZONE, "UTC");
+        try (var settings = engines.use(trial.settings())) {
+            var check = Check.of(engines, trial.query());
+            if (trial.settings().containsKey(Case.SHARE))
+                expectAmongRelatives(trial.query().sql(), check);
+            return hear(check, () -> false);
         }
     }
 
-    private Verdict hear(Case trial, Check check) throws SQLException {
+    /**
+     * The tables and the settings are in place. Several threads may do this at once.
+     *
+     * @param metALoss says afterwards whether an executor was lost while the query ran
+     */
+    Verdict hear(Check check, BooleanSupplier metALoss) throws SQLException {
         Outcome outcome;
         try {
-            if (trial.settings().containsKey(Case.SHARE)) {
-                expectAmongRelatives(trial.query().sql(), check);
-            }
             outcome = check.run(engines.spark);
         } catch (Exception | AssertionError | StackOverflowError error) {
             return judgeError(check, error);
         }
         try {
             var verdict = check.judge(outcome);
+            if (verdict instanceof Agreed agreed && metALoss.getAsBoolean()) {
+                return outcome.accuracy() > 1.5
+                        ? Failed.missedEstimate(outcome)
+                        : withTraitsOf(outcome, agreed).with(MET_A_LOSS);
+            }
             return verdict instanceof Agreed agreed
                     ? judgeEstimate(check, outcome, withTraitsOf(outcome, agreed))
                     : verdict;
@@ -56,16 +65,15 @@ record Court(Engines engines) {
         }
     }
 
-    /** So the case's answer may be sifted from a round that it leads, or that one of the others has led. */
+    /** So the case is one of a small batch, whose layout it may be reduced over. */
     private void expectAmongRelatives(String sql, Check check) {
         var dice = new Dice(sql.hashCode());
         var relatives = check.relatives(dice);
-        if (relatives.isEmpty()) return;
         try {
             relatives.forEach(relative -> Hypercube.expect(engines.spark.sql(relative)));
             Hypercube.expect(engines.spark.sql(sql));
-            if (dice.chance(0.5)) Outcome.of(engines.spark, relatives.get(0));
-        } catch (Exception notOnTrial) {
+            if (!relatives.isEmpty() && dice.chance(0.5)) Outcome.of(engines.spark, relatives.get(0));
+        } catch (Exception | AssertionError notOnTrial) {
             // Other constants may overflow, and the case must be right all the same.
         }
     }
@@ -135,7 +143,10 @@ record Court(Engines engines) {
         var estimate = outcome.report().estimate();
         var traits = new ArrayList<>(agreed.traits());
         if (!outcome.answer().rows().isEmpty()) traits.add(NOT_EMPTY);
-        if (estimate.text().toLowerCase().contains("this round serves")) traits.add("sifted");
+        traits.addAll(Collections.nCopies(outcome.reducedBlocks(), REDUCED));
+        traits.addAll(Collections.nCopies(outcome.singleCells(), IN_ONE_CELL));
+        if (estimate.text().contains("covering")) traits.add("started from a covering query");
+        if (outcome.report().layoutRows() > 0) traits.add("layouts built");
         traits.addAll(Collections.nCopies(estimate.blocks().size(), IN_THE_CUBE));
         for (String fallback : estimate.fallbacks()) {
             if (fallback.matches("(?s)(INNER|CROSS) .*")) traits.add(LEFT_TO_SPARK);

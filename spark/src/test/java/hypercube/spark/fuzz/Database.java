@@ -79,6 +79,15 @@ record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tab
                 keys, minorKeys, x, y, tables, counts.values().stream().reduce(2, Math::max));
     }
 
+    /** As snapshots, when so many of their appends have been made. */
+    Database afterAppends(int made, int all) {
+        return withTables(tables.stream()
+                .map(table -> table.withRows(table.rows()
+                                .subList(0, table.rows().size() - table.rows().size() * (all - made) / (2 * all)))
+                        .withStorage(Storage.SNAPSHOT, table.partitions()))
+                .toList());
+    }
+
     Measure measure(String column) {
         return column.equals("x") ? x : y;
     }

@@ -48,12 +48,23 @@ final class Engines implements AutoCloseable {
         duckDb.execute("CREATE MACRO datediff(later, earlier) AS later - earlier");
     }
 
-    void set(String setting, String value) {
-        sessions.forEach(session -> session.conf().set(setting, value));
+    /** Settings that hold until this is closed. */
+    interface Settings extends AutoCloseable {
+        @Override
+        void close();
     }
 
-    void unset(String setting) {
-        sessions.forEach(session -> session.conf().unset(setting));
+    Settings use(Map<String, String> settings) {
+        set("spark.sql.shuffle.partitions", "2");
+        settings.forEach(this::set);
+        return () -> {
+            sessions.forEach(session -> settings.keySet().forEach(session.conf()::unset));
+            set(Case.ZONE, "UTC");
+        };
+    }
+
+    private void set(String setting, String value) {
+        sessions.forEach(session -> session.conf().set(setting, value));
     }
 
     boolean isCluster() {

@@ -1,5 +1,9 @@
 package hypercube.spark.fuzz;
 
+import hypercube.spark.fuzz.Verdict.Agreed;
+import hypercube.spark.fuzz.Verdict.Failed;
+import hypercube.spark.fuzz.Verdict.MissedBySpark;
+import hypercube.spark.fuzz.Verdict.Shared;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +14,7 @@ final class FuzzTally {
     static final String QUERIES = "queries";
     static final String FAILED = "failed";
 
+    private static final int CASES_PER_PROGRESS_LINE = 250;
     private static final double LEAST_SHARE_IN_THE_CUBE = 0.9;
 
     private final Map<String, Integer> counts = new ConcurrentSkipListMap<>();
@@ -17,6 +22,28 @@ final class FuzzTally {
     /** Returns the new count. */
     int count(String trait) {
         return counts.merge(trait, 1, Integer::sum);
+    }
+
+    /** Counts a case, and prints it unless it agreed. Returns how many cases have failed as this one has. */
+    int record(String name, Case trial, Verdict verdict) {
+        int alike = 0;
+        if (verdict instanceof Agreed agreed) {
+            count("agreed");
+            agreed.traits().forEach(this::count);
+        } else if (verdict instanceof Shared shared) {
+            count(Excuse.SHARED_ERROR.words);
+            count(Excuse.SHARED_ERROR.words + ": " + shared.error());
+            System.out.printf("%s raises %s, as stock Spark does%n", name, shared.error());
+        } else if (verdict instanceof MissedBySpark missed) {
+            count(Excuse.ERROR_MISSED_BY_SPARK.words);
+            System.out.printf("%s raises %s where stock Spark has dropped the bad row%n", name, missed.error());
+        } else if (verdict instanceof Failed failed) {
+            count(FAILED);
+            System.out.printf("%s failed: %s%n%s%n%s", name, failed.kind(), failed.detail(), trial.statements());
+            alike = count(FAILED + ": " + failed.kind());
+        }
+        if (count(QUERIES) % CASES_PER_PROGRESS_LINE == 0) System.out.println(this);
+        return alike;
     }
 
     /** Why the run does not pass. Empty answers, fallbacks and excuses are easy ways to agree, so too many count too. */

@@ -3,10 +3,7 @@ package hypercube.spark.fuzz;
 import static hypercube.spark.fuzz.Cases.SEEDS_PER_DATABASE;
 
 import hypercube.spark.LocalSpark;
-import hypercube.spark.fuzz.Verdict.Agreed;
 import hypercube.spark.fuzz.Verdict.Failed;
-import hypercube.spark.fuzz.Verdict.MissedBySpark;
-import hypercube.spark.fuzz.Verdict.Shared;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.sql.SQLException;
@@ -25,9 +22,8 @@ import org.apache.spark.sql.SparkSession;
 /** Runs the cases of a range of seeds against the oracles, and prints a small reproduction of each kind of failure. */
 public final class Fuzzer {
     private static final int REPRODUCTIONS_PER_KIND = Integer.getInteger("fuzz.reproductions", 1);
-    private static final int SEEDS_PER_PROGRESS_LINE = 250;
     private static final int EXECUTOR_HEAP_MIB = 1536;
-    private static final int MINUTES_TO_HANG = 5;
+    static final int MINUTES_TO_HANG = 5;
 
     /** Tasks over a few hundred rows do not repay the optimising compiler or a parallel collector. */
     private static final String EXECUTOR_OPTIONS =
@@ -113,24 +109,8 @@ public final class Fuzzer {
 
     private void record(Court court, long seed, Case trial) throws SQLException {
         var verdict = hearOrInterrupt(court, seed, trial);
-        if (verdict instanceof Agreed agreed) {
-            tally.count("agreed");
-            agreed.traits().forEach(tally::count);
-        } else if (verdict instanceof Shared shared) {
-            tally.count(Excuse.SHARED_ERROR.words);
-            tally.count(Excuse.SHARED_ERROR.words + ": " + shared.error());
-            System.out.printf("Seed %d raises %s, as stock Spark does%n", seed, shared.error());
-        } else if (verdict instanceof MissedBySpark missed) {
-            tally.count(Excuse.ERROR_MISSED_BY_SPARK.words);
-            System.out.printf("Seed %d raises %s where stock Spark has dropped the bad row%n", seed, missed.error());
-        } else if (verdict instanceof Failed failed) {
-            tally.count(FuzzTally.FAILED);
-            System.out.printf("Seed %d failed: %s%n%s%n%s", seed, failed.kind(), failed.detail(), trial.statements());
-            if (tally.count(FuzzTally.FAILED + ": " + failed.kind()) <= REPRODUCTIONS_PER_KIND) {
-                reproduce(court, seed, trial, failed);
-            }
-        }
-        if (tally.count(FuzzTally.QUERIES) % SEEDS_PER_PROGRESS_LINE == 0) System.out.println(tally);
+        int alike = tally.record("Seed " + seed, trial, verdict);
+        if (verdict instanceof Failed failed && alike <= REPRODUCTIONS_PER_KIND) reproduce(court, seed, trial, failed);
     }
 
     /** A case that hangs is named at once, since a deadlock may not yield to the interruption. */

@@ -1,6 +1,7 @@
 package hypercube.spark.fuzz;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.LocalSpark;
 import java.util.List;
@@ -40,6 +41,15 @@ class FuzzerTest {
     @Test
     void anErrorThatSparkMissesByABugOfItsOwnIsNoFailure() throws Exception {
         assertEquals(1, Fuzzer.run(LocalSpark.session(), 3201747, 1, 1).of(Excuse.ERROR_MISSED_BY_SPARK.words));
+    }
+
+    @Test
+    void soDoWholeBatchesWhileTablesGrowAndAnExecutorDies() throws Exception {
+        try (var cluster = Fuzzer.cluster(3, 2)) {
+            var tally = BatchFuzzer.run(cluster, 0, 2, LocalSpark.CORES);
+            assertEquals(List.of(), BatchFuzzer.objections(tally));
+            assertTrue(tally.of(Court.MET_A_LOSS) > 0);
+        }
     }
 
     @Test

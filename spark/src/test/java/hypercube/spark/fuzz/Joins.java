@@ -21,6 +21,11 @@ record Joins(Dice dice, Database database) {
         return dice.pick(database.tables()).name();
     }
 
+    String oneMoreTest(List<Atom> atoms) {
+        var conditions = new Conditions(dice, database);
+        return anywhere(dice.chance(0.5) ? conditions.filter() : conditions.band(), atoms);
+    }
+
     private List<Atom> atoms(int count) {
         var usual = dice.chance(0.9) ? new Atom("", table(), 0) : subquery();
         double odd = dice.pick(0.0, 0.0, 0.3, 1.0);

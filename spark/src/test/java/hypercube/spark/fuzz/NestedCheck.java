@@ -53,6 +53,10 @@ final class NestedCheck implements Check {
     private final NestedQuery query;
     private StructType schema;
 
+    private interface Oracle {
+        Answer answer(String sql) throws SQLException;
+    }
+
     NestedCheck(Engines engines, NestedQuery query) {
         this.engines = engines;
         this.query = query;
@@ -90,14 +94,11 @@ final class NestedCheck implements Check {
 
     @Override
     public boolean raisesInDuckDb() throws SQLException {
-        engines.duckDb.execute("PRAGMA disable_optimizer");
         try {
-            engines.duckDb.answer(query.withStrictKeys());
+            engines.duckDb.answerAsWritten(query.withStrictKeys());
             return false;
         } catch (SQLException raised) {
             return raised.getMessage().matches("(?s).*(Conversion Error|remainder by zero).*");
-        } finally {
-            engines.duckDb.execute("PRAGMA enable_optimizer");
         }
     }
 
@@ -115,7 +116,7 @@ final class NestedCheck implements Check {
         if (!types.equals(expectedTypes)) return new Failed("wrong columns", types + " for " + expectedTypes);
         var answer = comparable(outcome.answer());
         var traits = new ArrayList<>(List.of("nested, " + query.form(), "run by " + query.action()));
-        var expected = expected(answer);
+        var expected = expected(answer, engines.duckDb::answer);
         if (!answer.equals(expected)) {
             traits.add("decided by DuckDB without its optimiser");
             expected = expectedAsWritten(answer);
@@ -140,21 +141,16 @@ final class NestedCheck implements Check {
      * For a tied query, the right answer that is most like the given one. Ties go first to the ids that the answer has,
      * and then to those that give no rows. Every way to break them is right, so no wrong answer can pass.
      */
-    private Answer expected(Answer given) throws SQLException {
+    private Answer expected(Answer given, Oracle oracle) throws SQLException {
         var sql = query.form() == Form.TIED
-                ? query.breakingTies(ids(given), ids(engines.duckDb.answer(query.withoutCut())))
+                ? query.breakingTies(ids(given), ids(oracle.answer(query.withoutCut())))
                 : query.syntax().duckDb();
-        return comparable(engines.duckDb.answer(sql));
+        return comparable(oracle.answer(sql));
     }
 
-    /** DuckDB's optimiser has bugs of its own, so the slower plan that follows the text has the last word. */
+    /** This has the last word. */
     private Answer expectedAsWritten(Answer given) throws SQLException {
-        engines.duckDb.execute("PRAGMA disable_optimizer");
-        try {
-            return expected(given);
-        } finally {
-            engines.duckDb.execute("PRAGMA enable_optimizer");
-        }
+        return expected(given, engines.duckDb::answerAsWritten);
     }
 
     private Answer comparable(Answer answer) {

@@ -27,8 +27,10 @@ record Query(Join join, List<String> columns, Form form, String around) implemen
     }
 
     static Query draw(Dice dice, Database database) {
-        var joins = new Joins(dice, database);
-        var join = joins.draw();
+        return draw(dice, database, new Joins(dice, database).draw());
+    }
+
+    static Query draw(Dice dice, Database database, Join join) {
         var form = dice.chance(0.75) ? dice.pick(Form.LIST, Form.LIST, Form.GROUPED) : dice.pick(Form.values());
         var names = Table.COLUMNS.stream()
                 .filter(name -> form == Form.LIST || form == Form.SOME || database.isExact(name))
@@ -56,7 +58,25 @@ record Query(Join join, List<String> columns, Form form, String around) implemen
         }
         if (form != Form.LIST || dice.chance(0.8)) return new Query(join, columns, form, ALONE);
         columns.add(0, dice.pick(join.atoms()).alias() + ".id");
-        return new Query(join, columns, form, around(dice).replace("#", joins.table()));
+        return new Query(join, columns, form, around(dice).replace("#", new Joins(dice, database).table()));
+    }
+
+    /** Looks one of the join's own keys up in a table, as a single cell can do in its task. */
+    static Query drawLookup(Dice dice, Database database, Join join) {
+        var atom = dice.pick(join.atoms()).alias();
+        var columns = List.of(atom + "." + dice.pick("a", "b"), atom + ".id", "t0.tag");
+        var match = "o.%s %s j.o0 AND %s"
+                .formatted(
+                        dice.pick("a", "b"),
+                        dice.pick("=", "=", "<=>"),
+                        dice.pick("TRUE", "o.tag > 3", "o.tag > j.o2", "o.id % 5 = 1"))
+                .replace("<=>", "IS NOT DISTINCT FROM");
+        var around = dice.pick(
+                "SELECT j.*, o.id FROM ($) j LEFT JOIN # o ON " + match,
+                "SELECT * FROM ($) j SEMI JOIN # o ON " + match,
+                "SELECT * FROM ($) j ANTI JOIN # o ON " + match,
+                "SELECT * FROM ($) j WHERE o2 = 1 OR EXISTS (SELECT 1 FROM # o WHERE " + match + ")");
+        return new Query(join, columns, Form.LIST, around.replace("#", new Joins(dice, database).table()));
     }
 
     private static String around(Dice dice) {

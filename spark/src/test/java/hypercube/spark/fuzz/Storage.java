@@ -12,12 +12,9 @@ enum Storage {
     CACHED,
     PARQUET;
 
-    /** Draws only what a night has: sharing, over tables that never change. */
-    static final boolean NIGHT = Boolean.getBoolean("fuzz.night");
-
     /** Scanning a file costs Spark tens of milliseconds however small it is, so files are drawn seldom. */
     static Storage draw(Dice dice) {
-        return NIGHT ? SNAPSHOT : dice.chance(0.8) ? dice.pick(RDD, SNAPSHOT) : dice.pick(values());
+        return dice.chance(0.8) ? dice.pick(RDD, SNAPSHOT) : dice.pick(values());
     }
 
     Dataset<Row> hold(Dataset<Row> rows, int partitions, Path folder) {

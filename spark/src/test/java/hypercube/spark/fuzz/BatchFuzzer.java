@@ -1,0 +1,162 @@
+package hypercube.spark.fuzz;
+
+import hypercube.spark.ExecutorProcesses;
+import hypercube.spark.Hypercube;
+import hypercube.spark.fuzz.Verdict.Failed;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
+
+/**
+ * Runs whole batches of related queries, side by side and with reduction forced on. A seed names a database and a few
+ * batches, between which its tables grow. An executor is killed under some.
+ */
+public final class BatchFuzzer {
+    private static final int BATCHES_PER_SEED = 3;
+    private static final int QUERIES_PER_BATCH = 40;
+
+    /** One seed in so many has nested queries over plain types. The others have blocks over the awkward ones. */
+    private static final int NESTED_PERIOD = 5;
+
+    /** One seed in so many loses an executor. A new one takes as long to start as a hundred queries to run. */
+    private static final int LOSS_PERIOD = 6;
+
+    /** A driver keeps no more layouts than this. */
+    private static final int BATCHES_AT_ONCE = 2;
+
+    private final FuzzTally tally = new FuzzTally();
+    private final SparkSession cluster;
+    private final ExecutorProcesses executors;
+    private final Set<String> killed = ConcurrentHashMap.newKeySet();
+    private final ExecutorService analysts;
+
+    private BatchFuzzer(SparkSession cluster, ExecutorService analysts) {
+        this.cluster = cluster;
+        this.executors = new ExecutorProcesses(cluster);
+        this.analysts = analysts;
+    }
+
+    /** Exits with 0 only if the run {@linkplain #objections passes}. */
+    public static void main(String[] arguments) throws Exception {
+        if (arguments.length != 5) {
+            System.err.println("Usage: BatchFuzzer FIRST-SEED COUNT THREADS EXECUTORS CORES-OF-EACH");
+            System.exit(2);
+        }
+        int[] numbers = Stream.of(arguments).mapToInt(Integer::parseInt).toArray();
+        List<String> objections;
+        try (var cluster = Fuzzer.cluster(numbers[3], numbers[4])) {
+            objections = objections(run(cluster, numbers[0], numbers[1], numbers[2]));
+        }
+        System.out.println(objections.isEmpty() ? "PASSED" : "FAILED: " + objections);
+        System.exit(objections.isEmpty() ? 0 : 1);
+    }
+
+    /** @param threads how many queries run side by side */
+    static FuzzTally run(SparkSession cluster, long first, long count, int threads) throws Exception {
+        var fuzzer = new BatchFuzzer(cluster, Executors.newFixedThreadPool(threads));
+        var next = new AtomicLong(first);
+        Callable<Void> seeds = () -> {
+            for (long seed; (seed = next.getAndIncrement()) < first + count; ) fuzzer.runSeed(seed);
+            return null;
+        };
+        var batches = Executors.newFixedThreadPool(BATCHES_AT_ONCE);
+        try {
+            for (var done : batches.invokeAll(Collections.nCopies(BATCHES_AT_ONCE, seeds))) done.get();
+            System.out.printf("Seeds %d to %d: %s%n", first, first + count - 1, fuzzer.tally);
+            return fuzzer.tally;
+        } finally {
+            batches.shutdownNow();
+            fuzzer.analysts.shutdownNow();
+        }
+    }
+
+    /** A block that is not reduced says nothing about the reducer. */
+    static List<String> objections(FuzzTally tally) {
+        var objections = new ArrayList<>(tally.objections());
+        int blocks = tally.of(Court.IN_THE_CUBE);
+        if (tally.of(Court.REDUCED) < blocks / 3) objections.add("too few blocks were reduced");
+        if (tally.of(Court.IN_ONE_CELL) < blocks / 10) objections.add("too few blocks took the single cell");
+        return objections;
+    }
+
+    private void runSeed(long seed) throws Exception {
+        var dice = new Dice(seed);
+        try (var engines = new Engines(cluster)) {
+            var cases = new Cases(engines, seed % NESTED_PERIOD == NESTED_PERIOD - 1, dice);
+            for (int batch = 0; batch < BATCHES_PER_SEED; batch++) {
+                var database = cases.database().afterAppends(batch, BATCHES_PER_SEED - 1);
+                var settings = Case.drawBatchSettings(dice);
+                engines.load(database);
+                var trials = cases.related(dice, QUERIES_PER_BATCH, settings.containsKey(Case.ANSI)).stream()
+                        .map(query -> new Case(database, settings, query));
+                try (var inUse = engines.use(settings)) {
+                    var name = "Seed %d, batch %d".formatted(seed, batch);
+                    runBatch(
+                            name, engines, dice.shuffled(trials.toList()), seed % LOSS_PERIOD == 0 && batch == 1, dice);
+                }
+            }
+        }
+    }
+
+    private void runBatch(String name, Engines engines, List<Case> trials, boolean losesAnExecutor, Dice dice)
+            throws Exception {
+        trials.forEach(trial -> expect(engines, trial));
+        var verdicts = trials.stream()
+                .map(trial -> analysts.submit(() -> hear(engines, trial)))
+                .toList();
+        // The first queries wait for the layout, so a loss among them strikes while that is built.
+        int lossBefore = dice.chance(0.3) ? 0 : dice.between(1, trials.size() / 2);
+        var aim = new Dice(dice.between(0, 1 << 30));
+        for (int query = 0; query < trials.size(); query++) {
+            if (losesAnExecutor && query == lossBefore) killAnExecutor(aim);
+            tally.record(name + ", query " + query, trials.get(query), await(verdicts.get(query)));
+        }
+    }
+
+    private static void expect(Engines engines, Case trial) {
+        try {
+            Hypercube.expect(engines.spark.sql(trial.query().sql()));
+        } catch (Exception invalid) {
+            // It fails again when it is run, and is judged then.
+        }
+    }
+
+    private Verdict hear(Engines engines, Case trial) throws Exception {
+        Set<String> known = executors.ids();
+        Set<String> killedBefore = Set.copyOf(killed);
+        return new Court(engines)
+                .hear(
+                        Check.of(engines, trial.query()),
+                        () -> killed.stream().anyMatch(id -> known.contains(id) || !killedBefore.contains(id)));
+    }
+
+    private static Verdict await(Future<Verdict> verdict) throws Exception {
+        try {
+            return verdict.get(Fuzzer.MINUTES_TO_HANG, TimeUnit.MINUTES);
+        } catch (TimeoutException hangs) {
+            Stream.of(ManagementFactory.getThreadMXBean().dumpAllThreads(true, true))
+                    .forEach(System.out::print);
+            verdict.cancel(true);
+            return new Failed("it hangs", "");
+        }
+    }
+
+    private void killAnExecutor(Dice dice) throws InterruptedException {
+        Thread.sleep(dice.between(0, 500));
+        var victim = dice.pick(executors.ids().stream().sorted().toList());
+        killed.add(victim);
+        if (executors.kill(victim)) tally.count("executors killed");
+    }
+}
