@@ -28,6 +28,8 @@ final class FetchGroup {
     long startedMillis;
     /** When a slice of it was last given out. */
     long assignedMillis;
+    /** How many were given out then. */
+    int lastRunLength = 1;
 
     /** The total time of the slices that did not have to fetch. */
     long sliceMillis;

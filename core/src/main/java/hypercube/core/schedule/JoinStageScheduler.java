@@ -2,6 +2,7 @@ package hypercube.core.schedule;
 
 import hypercube.core.plan.GridPlan;
 import hypercube.core.report.JoinReport;
+import hypercube.core.shuffle.Slice;
 import hypercube.core.shuffle.TileTotals;
 import java.util.Arrays;
 import java.util.Collection;
@@ -138,7 +139,7 @@ public final class JoinStageScheduler {
     }
 
     /**
-     * Finishes the attempt's slice, if it has one, and says what to do next.
+     * Finishes the attempt's slices, if it has any, and says what to do next.
      *
      * @param held the ids of the fetch groups that the attempt's executor holds
      */
@@ -170,6 +171,15 @@ public final class JoinStageScheduler {
         }
         partition.owner = state;
         return stoppedEarly.isEmpty() ? assigner.assign(state, held) : partitions.commit(state);
+    }
+
+    /**
+     * Adds up to so many slices to the one that the attempt has just claimed, so that short slices do not cost a request
+     * each. They use the same tiles, and the attempt must join them all before it claims again.
+     */
+    public synchronized List<Slice> extend(TaskAttempt attempt, int most) {
+        TaskAttemptState state = partitions.attempts().get(attempt);
+        return state == null ? List.of() : assigner.extend(state, most);
     }
 
     /** The attempt failed. Its executor keeps the group that it was in. */

@@ -1,6 +1,9 @@
 package hypercube.core.schedule;
 
+import hypercube.core.shuffle.Slice;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -92,6 +95,20 @@ final class SliceAssigner {
         return grant(state, next, held, !askedAgain);
     }
 
+    /**
+     * Gives the attempt more slices of the group that it is in. The first slice in a group comes alone, since it shows
+     * how long a fetch takes.
+     */
+    List<Slice> extend(TaskAttemptState state, int most) {
+        if (state.fetching) {
+            return List.of();
+        }
+        List<AssignedSlice> committed = partitions.of(state.attempt).committed;
+        List<AssignedSlice> more = committed == null ? takeMore(state, most) : repeatMore(state, committed, most);
+        state.taken.addAll(more);
+        return more.stream().map(AssignedSlice::slice).toList();
+    }
+
     /** Has several executors each take a part of the group and fetch only that, if it adds no more than these rows. */
     void cut(FetchGroup group, long extraRows) {
         Collection<TaskAttemptState> attempts = partitions.attempts().values();
@@ -162,10 +179,33 @@ final class SliceAssigner {
                 group.first = state;
                 group.startedMillis = group.assignedMillis;
             }
+            group.lastRunLength = 1;
+            state.runLength = 1;
             state.group = group;
             groups.review(group);
         }
         return answer;
+    }
+
+    /** No attempt gets more than its even share of what waits, as in guided self-scheduling, so that all end together. */
+    private List<AssignedSlice> takeMore(TaskAttemptState state, int most) {
+        FetchGroup group = state.group;
+        int count = Math.min(most, group.waiting.size() / group.attempts);
+        List<AssignedSlice> more = new ArrayList<>();
+        while (more.size() < count) {
+            more.add(new AssignedSlice(group, group.waiting.remove()));
+        }
+        state.runLength += more.size();
+        group.lastRunLength = state.runLength;
+        groups.review(group);
+        return more;
+    }
+
+    private static List<AssignedSlice> repeatMore(TaskAttemptState state, List<AssignedSlice> committed, int most) {
+        return committed.subList(state.taken.size(), committed.size()).stream()
+                .limit(most)
+                .takeWhile(next -> next.group() == state.lastGroup())
+                .toList();
     }
 
     private SchedulerReply grant(TaskAttemptState state, AssignedSlice next, Set<Integer> held, boolean keep) {

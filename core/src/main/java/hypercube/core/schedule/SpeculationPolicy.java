@@ -51,7 +51,7 @@ final class SpeculationPolicy {
     void finished(TaskAttemptState state, FetchGroup group) {
         long millis = cluster.millis() - state.sinceMillis;
         cellMillis[group.cell] += millis;
-        finishedSlices++;
+        finishedSlices += state.runLength;
         if (group.waiting.isEmpty() && group.attempts == 0) {
             longestGroupMillis = Math.max(longestGroupMillis, cluster.millis() - group.startedMillis + 1);
         }
@@ -61,7 +61,7 @@ final class SpeculationPolicy {
             usualFetchMillis = usualFetchMillis == 0 ? millis + 1 : (7 * usualFetchMillis + millis) / 8 + 1;
         } else {
             group.sliceMillis += millis;
-            group.timedSlices++;
+            group.timedSlices += state.runLength;
         }
     }
 
@@ -129,8 +129,8 @@ final class SpeculationPolicy {
 
     private long millisLeft(FetchGroup group) {
         long overdue = cluster.millis() - group.assignedMillis - 2 * usualFetchMillis;
-        long usual = group.timedSlices > 0 ? group.sliceMillis / group.timedSlices : 0;
-        long each = usualFetchMillis > 0 ? Math.max(usual, overdue) : usual;
-        return each * group.waiting.size() / group.attempts;
+        double usual = (double) group.sliceMillis / Math.max(1, group.timedSlices);
+        double each = usualFetchMillis > 0 ? Math.max(usual, (double) overdue / group.lastRunLength) : usual;
+        return (long) (each * group.waiting.size() / group.attempts);
     }
 }

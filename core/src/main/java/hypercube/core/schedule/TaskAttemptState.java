@@ -11,6 +11,9 @@ final class TaskAttemptState {
     /** The group of the slice that it is in, unless it only repeats that slice. */
     FetchGroup group;
 
+    /** How many slices of that group it was given at once. */
+    int runLength;
+
     long sinceMillis;
     boolean fetching;
     /** The rows that it was allowed to fetch for its current slice. */

@@ -48,6 +48,7 @@ class JoinStageSchedulerTest {
             random = new Random(WordHash.route(seed));
             workMillis = List.of(100, 2_000, 60_000).get(random.nextInt(3));
             host = new Simulation(shuffle, workMillis, random, start);
+            host.longestRun = longestRun();
             if (random.nextBoolean()) {
                 host.crowd(Math.min(10_000, 2 * workMillis));
             }
@@ -75,6 +76,7 @@ class JoinStageSchedulerTest {
                 var all = shuffle.plan().grid().cells().stream().map(cell -> new Slice(cell, PartRange.ALL, false));
                 assertTrue(shuffle.coveredOnce(all).equals(covered), "a slice is missing");
             }
+            note("run", host.slicesInRuns > 0);
             note("decline", host.declines > 0);
             note("late claim", host.lateClaims > 0);
             note("exhaustion", host.exhausted);
@@ -87,6 +89,10 @@ class JoinStageSchedulerTest {
 
     int rounds() {
         return 200;
+    }
+
+    int longestRun() {
+        return 1;
     }
 
     @BeforeEach
@@ -117,6 +123,7 @@ class JoinStageSchedulerTest {
             round.strike("damage", random.nextInt(2), host::damageFetch);
             round.run();
         });
+        assertEquals(longestRun() > 1, struck.contains("run"));
         var faults = List.of("kill", "freeze", "failure", "duplicate", "lost output", "damage");
         assertTrue(struck.containsAll(faults), struck::toString);
         assertTrue(

@@ -61,6 +61,11 @@ final class Simulation implements JoinStageScheduler.ClusterView {
     int lateClaims;
     boolean exhausted;
 
+    /** If above 1, tasks ask for runs of up to so many slices. */
+    int longestRun = 1;
+
+    int slicesInRuns;
+
     private final Shuffle shuffle;
     private final Random random;
     private final Start start;
@@ -367,12 +372,17 @@ final class Simulation implements JoinStageScheduler.ClusterView {
             log.add("%d: partition %d on %s fetches group %d of %d rows"
                     .formatted(now, task.attempt.partition(), task.machine.name, work.group(), fetched));
         }
-        double share =
-                (double) (work.slice().parts().to() - work.slice().parts().from()) / PartRange.COUNT;
-        double rows = share * shuffle.work(work.slice().cell()) + 0.1 * fetched;
+        List<Slice> more = longestRun > 1 ? scheduler.extend(task.attempt, (int) (serials % longestRun)) : List.of();
+        task.output.addAll(more);
+        slicesInRuns += more.size();
+        double rows = rows(work.slice()) + more.stream().mapToDouble(this::rows).sum() + 0.1 * fetched;
         long millis = (long) (rows * millisPerRow * task.machine.slowness() * (0.5 + random.nextDouble()));
         task.fetchedMillis = fetched > 0 ? now + millis / 2 : 0;
         stepAfter(millis, task);
+    }
+
+    private double rows(Slice slice) {
+        return (double) (slice.parts().to() - slice.parts().from()) / PartRange.COUNT * shuffle.work(slice.cell());
     }
 
     private void commit(Task task) {

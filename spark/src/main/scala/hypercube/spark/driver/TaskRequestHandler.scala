@@ -44,7 +44,7 @@ private final class TaskRequestHandler(
   @volatile private var exhaustion: Option[SchedulerReply.Exhausted] = None
 
   override def answer(request: DriverRequest): Any = request match {
-    case DriverRequest.NextSlice(attempt, stage, held, fetchMillis) =>
+    case DriverRequest.NextSlices(attempt, stage, held, most, fetchMillis) =>
       exhaustion.getOrElse[SchedulerReply](joinScheduler.claim(attempt, held.map(Int.box).toSet.asJava)) match {
         case exhausted: SchedulerReply.Exhausted =>
           exhaustion = Some(exhausted)
@@ -53,7 +53,8 @@ private final class TaskRequestHandler(
           val leavesWork = answer.isInstanceOf[SchedulerReply.Done] && joinScheduler.hasUnattendedWork
           if (leavesWork || answer.isInstanceOf[SchedulerReply.Decline]) scheduler.holdBack(stage, attempt.task)
           onClaim(fetchMillis)
-          answer
+          val isWork = answer.isInstanceOf[SchedulerReply.Work]
+          Assignment(answer, if (isWork) joinScheduler.extend(attempt, most - 1).asScala.toArray else Array.empty)
       }
     case DriverRequest.Failed(attempt, cause) =>
       failure = cause.orElse(failure)

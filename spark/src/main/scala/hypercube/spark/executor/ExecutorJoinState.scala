@@ -54,15 +54,16 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
   }
 
   /**
-   * Asks for the next slice, leaves the fetch group of the last, and enters that of the next. It is all one step, so
+   * Asks for up to `most` slices, leaves the fetch group of the last, and enters that of the next. It is all one step, so
    * that the driver always knows what is held here, and its count of shuffled rows is exact.
    */
-  private[executor] def claim(attempt: TaskAttempt, stage: Int, last: Option[Int], fetchMillis: Long)(
-      open: FetchManifest => TileFetcher): (SchedulerReply, Option[TileFetcher]) =
+  private[executor] def claim(attempt: TaskAttempt, stage: Int, last: Option[Int], most: Int, fetchMillis: Long)(
+      open: FetchManifest => TileFetcher): (Assignment, Option[TileFetcher]) =
     synchronized {
       val answer =
-        runtime.ask[SchedulerReply](id, DriverRequest.NextSlice(attempt, stage, heldGroups.keys.toArray, fetchMillis))
-      val next = PartialFunction.condOpt(answer) { case work: SchedulerReply.Work =>
+        runtime
+          .ask[Assignment](id, DriverRequest.NextSlices(attempt, stage, heldGroups.keys.toArray, most, fetchMillis))
+      val next = PartialFunction.condOpt(answer.reply) { case work: SchedulerReply.Work =>
         val held = heldGroups.getOrElseUpdate(work.group, new HeldGroup(open(work.manifest)))
         held.users += 1
         held.keep = work.keep

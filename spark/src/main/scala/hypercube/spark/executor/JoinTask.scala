@@ -1,14 +1,15 @@
 package hypercube.spark.executor
 
-import java.util.function.BooleanSupplier
+import java.util.concurrent.ConcurrentLinkedQueue
 
 import scala.annotation.tailrec
+import scala.jdk.CollectionConverters._
 import scala.util.Try
 
-import hypercube.core.join.{AtomCursor, JoinOrder, LocalJoin}
+import hypercube.core.join.JoinOrder
 import hypercube.core.query.JoinQuery
-import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
-import hypercube.core.shuffle.{FetchManifest, SliceRunner, TileBuffer, TileSchema}
+import hypercube.core.schedule.{RunPacer, SchedulerReply, TaskAttempt}
+import hypercube.core.shuffle.{FetchManifest, TileBuffer, TileSchema}
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.recognise.{GroupedOutput, TupleExpressions}
 import org.apache.spark.{Partition, TaskContext}
@@ -37,10 +38,9 @@ final case class JoinTaskDescriptor(
     cellBytes: Long,
     batchRows: Int)
 
-/** One task of the join: the tuples of whichever slices the scheduler gives it, one after another. */
+/** One task of the join: the tuples of whichever slices the scheduler gives it, one run after another. */
 final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], index: Int, task: TaskContext)
-    extends Iterator[InternalRow]
-    with LocalJoin.Host {
+    extends Iterator[InternalRow] {
   private val runtime = ExecutorRuntime.here
   private val round = runtime.round(descriptor.round)
   private val attempt =
@@ -51,11 +51,10 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
       JoinTask.reader(task, descriptor.execution),
       runtime.serials.incrementAndGet())
 
-  private lazy val join = new LocalJoin(descriptor.query, descriptor.order, this, descriptor.batchRows)
-  private lazy val output = OutputProjector(descriptor.tuples, descriptor.totals, descriptor.batchRows, join)
+  private val joiner = new SliceJoiner(descriptor, runtime, task)
+  private val pace = new RunPacer
 
   private var group: Option[Int] = None
-  private var slice: SliceRunner = _
   private var rows: Iterator[InternalRow] = Iterator.empty
   private var fetchMillis = 0L
   private var done = false
@@ -65,37 +64,32 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
   task.addTaskCompletionListener[Unit](_ => finish())
 
   override def hasNext: Boolean = {
-    stopIfCancelled()
-    while (!done && !rows.hasNext) nextSlice()
+    joiner.stopIfCancelled()
+    while (!done && !rows.hasNext) nextRun()
     !done
   }
 
   override def next(): InternalRow = if (hasNext) rows.next() else throw new NoSuchElementException
 
-  override def condition(condition: Int, cursors: Array[AtomCursor]): BooleanSupplier =
-    OutputProjector.condition(descriptor.tuples, condition, cursors, this)
-
-  override def yieldToOthers(): Unit = runtime.yieldToPasses()
-
-  override def stopIfCancelled(): Unit = SparkSchedulerState.stopIfKilled(task)
-
-  @tailrec private def nextSlice(): Unit = {
-    closeSlice()
-    stopIfCancelled()
-    yieldToOthers()
-    val (answer, fetcher) = round.claim(attempt, task.stageId(), group, fetchMillis)(open)
+  @tailrec private def nextRun(): Unit = {
+    closeRun()
+    joiner.stopIfCancelled()
+    joiner.yieldToOthers()
+    val most = pace.nextLength(System.nanoTime)
+    val (assignment, fetcher) = round.claim(attempt, task.stageId(), group, most, fetchMillis)(open)
     fetchMillis = 0
-    group = PartialFunction.condOpt(answer) { case work: SchedulerReply.Work => work.group }
-    answer match {
+    group = PartialFunction.condOpt(assignment.reply) { case work: SchedulerReply.Work => work.group }
+    assignment.reply match {
       case work: SchedulerReply.Work =>
         val start = System.nanoTime
         fetcher.get.await(task, remap)
         fetchMillis = (System.nanoTime - start) / 1000000
-        slice = new SliceRunner(fetcher.get.buffer, work.slice, join, runtime.cores)
-        rows = output.rows(slice.next _)
+        val slices = work.slice +: assignment.more
+        pace.begin(slices.length, System.nanoTime)
+        rows = joiner.rows(fetcher.get.buffer, new ConcurrentLinkedQueue(slices.toSeq.asJava))
       case pause: SchedulerReply.Wait =>
         Thread.sleep(pause.millis)
-        nextSlice()
+        nextRun()
       case _: SchedulerReply.Done => done = true
       case _: SchedulerReply.Decline =>
         SparkSchedulerState.decline(task)
@@ -122,14 +116,13 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
     runtime.ask[Any](round.id, DriverRequest.Remapped(passResult.result.get.asInstanceOf[MapPassResult]))
   }
 
-  private def closeSlice(): Unit = if (slice != null) {
-    slice.close()
-    slice = null
+  private def closeRun(): Unit = {
+    joiner.close()
     rows = Iterator.empty
   }
 
   private def finish(): Unit = if (!done) {
-    closeSlice()
+    closeRun()
     if (task.isFailed() || task.isInterrupted()) {
       val worked = group.isDefined
       group.foreach(round.abandon(_, task.isInterrupted()))

@@ -5,7 +5,8 @@ import java.util.BitSet
 
 import scala.util.Using
 
-import hypercube.core.schedule.TaskAttempt
+import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
+import hypercube.core.shuffle.Slice
 import org.apache.spark.sql.hypercube.ShuffleServer
 
 /** What a mapper wrote for some splits. A cell takes all of it or none. */
@@ -16,8 +17,11 @@ sealed trait DriverRequest extends Serializable
 
 object DriverRequest {
 
-  /** Answered by the join's scheduler. `fetchMillis` is how long the attempt's last slice waited for its tiles. */
-  final case class NextSlice(attempt: TaskAttempt, stage: Int, held: Array[Int], fetchMillis: Long)
+  /**
+   * Asks the join's scheduler for up to `most` slices, and is answered by an [[Assignment]]. `fetchMillis` is how long
+   * the attempt's last slices waited for their tiles.
+   */
+  final case class NextSlices(attempt: TaskAttempt, stage: Int, held: Array[Int], most: Int, fetchMillis: Long)
       extends DriverRequest
   final case class Failed(attempt: TaskAttempt, cause: Option[Array[Byte]]) extends DriverRequest
   final case class StoppedEarly(attempt: TaskAttempt) extends DriverRequest
@@ -59,6 +63,9 @@ final case class MapOutputLocations(version: Int, outputs: Option[Array[MapOutpu
 
 /** A command to map a split again, with the serialised partition of the scan and [[ScanTaskDescriptor]]. */
 final case class RemapCommand(split: Int, partition: Array[Byte], scanTask: Array[Byte])
+
+/** What a task is to do next. If that is work, `more` has the slices that follow the first in the same fetch group. */
+final case class Assignment(reply: SchedulerReply, more: Array[Slice])
 
 /** An answer that tells the task to throw. */
 final case class FailureReply(cause: Array[Byte])
