@@ -27,9 +27,7 @@ public final class SliceRunner implements AutoCloseable {
         this.join = join;
         this.regions = slice.cell().regions().iterator();
         boolean mustGoOutOfCore = join.order().partitioner().outOfCore();
-        var shared = mustGoOutOfCore || slice.isPiece()
-                ? null
-                : buffer.shared(slice.cell().regions(), join);
+        var shared = sharedTiles(buffer, slice, join);
         if (shared != null) {
             unpacked = shared;
             return;
@@ -42,6 +40,17 @@ public final class SliceRunner implements AutoCloseable {
             reserved = madeRoom ? reserved : reserved * 15 / 16;
         }
         unpacked = reserved == wanted && !mustGoOutOfCore ? new HashMap<>() : null;
+    }
+
+    /**
+     * Cuts the slice into at most so many, if that costs next to nothing. It does where all slices share the unpacked
+     * tiles. Elsewhere each would read the tiles again, so the slice stays whole.
+     */
+    public static List<Slice> divide(TileBuffer buffer, Slice slice, LocalJoin join, int most)
+            throws InterruptedException {
+        return slice.parts().divide(sharedTiles(buffer, slice, join) == null ? 1 : most).stream()
+                .map(parts -> new Slice(slice.cell(), parts, slice.isPiece()))
+                .toList();
     }
 
     /** Moves the join's cursors to the next tuple. */
@@ -67,5 +76,12 @@ public final class SliceRunner implements AutoCloseable {
         join.release();
         buffer.memory().release(reserved);
         reserved = 0;
+    }
+
+    private static Map<List<Integer>, UnpackedTiles> sharedTiles(TileBuffer buffer, Slice slice, LocalJoin join)
+            throws InterruptedException {
+        return join.order().partitioner().outOfCore() || slice.isPiece()
+                ? null
+                : buffer.shared(slice.cell().regions(), join);
     }
 }

@@ -162,16 +162,6 @@ private[spark] final class MultiwayJoinExecution(
 
   private def join(ready: Ready, totals: Option[GroupedOutput], onClaim: Long => Unit): RDD[InternalRow] = {
     val scanTask = inputs.scanTask(ready.pass)
-    val handler =
-      new TaskRequestHandler(
-        ready.joinScheduler,
-        runtime.scheduler,
-        ready.mapped,
-        inputs.scan.partitions,
-        scanTask,
-        onClaim)
-    runtime.open(id, handler)
-    lease.onRelease(handler.dropped())
     val descriptor = JoinTaskDescriptor(
       id,
       Option(runtime.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY)),
@@ -183,14 +173,30 @@ private[spark] final class MultiwayJoinExecution(
       inputs.scan.getNumPartitions,
       ready.mapped.bytes,
       conf.cellBytes.getOrElse(Long.MaxValue),
-      conf.blockRows
+      conf.blockRows,
+      room.capacity.cores,
+      if (conf.features.eager) Duration.Zero else MultiwayJoinExecution.AloneFor
     )
+    val handler =
+      new TaskRequestHandler(
+        ready.joinScheduler,
+        runtime.scheduler,
+        ready.mapped,
+        inputs.scan.partitions,
+        scanTask,
+        descriptor,
+        onClaim)
+    runtime.open(id, handler)
+    lease.onRelease(handler.dropped())
     new JoinRdd(inputs.scan, descriptor, ready.joinScheduler.partitions, handler)
   }
 }
 
 private object MultiwayJoinExecution {
   private val DropTimeout = 5.seconds
+
+  /** A shorter task holds nobody up, and would gain less from more threads than they cost. */
+  private val AloneFor = 1.second
 
   /** Heavy keys, masks and the headers of small blocks are not in the forecast. */
   private val ForecastMargin = 2

@@ -23,6 +23,7 @@ private final class TaskRequestHandler(
     mapped: MapPassResult,
     partitions: Array[Partition],
     scanTask: ScanTaskDescriptor,
+    descriptor: JoinTaskDescriptor,
     onClaim: Long => Unit)
     extends RequestHandler {
   private var outputs = mapped.outputs.sortBy(_.server.executor).toArray
@@ -56,6 +57,7 @@ private final class TaskRequestHandler(
           val isWork = answer.isInstanceOf[SchedulerReply.Work]
           Assignment(answer, if (isWork) joinScheduler.extend(attempt, most - 1).asScala.toArray else Array.empty)
       }
+    case DriverRequest.Descriptor => descriptor
     case DriverRequest.Failed(attempt, cause) =>
       failure = cause.orElse(failure)
       joinScheduler.failed(attempt)

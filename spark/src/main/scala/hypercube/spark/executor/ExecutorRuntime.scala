@@ -16,6 +16,10 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   private[executor] val storage = new ExecutorStorage(env)
   private[executor] val files = new ShuffleFiles(env)
   private[executor] val serials = new AtomicLong
+
+  /** The tasks that are at work in a fetch group, and the extra threads that join for them. */
+  private[executor] val joiningThreads = new AtomicInteger
+
   private val passes = new AtomicInteger
   private val cache = new SplitCache(storage)
   private val rounds = new ConcurrentHashMap[Int, ExecutorJoinState]().asScala

@@ -1,9 +1,7 @@
 package hypercube.spark.executor
 
-import java.util.concurrent.ConcurrentLinkedQueue
-
 import scala.annotation.tailrec
-import scala.jdk.CollectionConverters._
+import scala.concurrent.duration.FiniteDuration
 import scala.util.Try
 
 import hypercube.core.join.JoinOrder
@@ -24,6 +22,8 @@ import org.apache.spark.sql.hypercube.SparkSchedulerState
  * @param execution the SQL query that began the round, if one did
  * @param mappedBytes of all the tiles
  * @param cellBytes the most memory that one cell may hold
+ * @param cores how many tasks an executor can run at once
+ * @param aloneFor how long a task runs before idle cores join for it
  */
 final case class JoinTaskDescriptor(
     round: Int,
@@ -36,7 +36,9 @@ final case class JoinTaskDescriptor(
     splits: Int,
     mappedBytes: Long,
     cellBytes: Long,
-    batchRows: Int)
+    batchRows: Int,
+    cores: Int,
+    aloneFor: FiniteDuration)
 
 /** One task of the join: the tuples of whichever slices the scheduler gives it, one run after another. */
 final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], index: Int, task: TaskContext)
@@ -51,7 +53,11 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
       JoinTask.reader(task, descriptor.execution),
       runtime.serials.incrementAndGet())
 
-  private val joiner = new SliceJoiner(descriptor, runtime, task)
+  private val joiner = new ParallelSliceJoiner(
+    descriptor,
+    () => runtime.ask[JoinTaskDescriptor](round.id, DriverRequest.Descriptor),
+    runtime,
+    task)
   private val pace = new RunPacer
 
   private var group: Option[Int] = None
@@ -64,7 +70,7 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
   task.addTaskCompletionListener[Unit](_ => finish())
 
   override def hasNext: Boolean = {
-    joiner.stopIfCancelled()
+    SparkSchedulerState.stopIfKilled(task)
     while (!done && !rows.hasNext) nextRun()
     !done
   }
@@ -72,13 +78,13 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
   override def next(): InternalRow = if (hasNext) rows.next() else throw new NoSuchElementException
 
   @tailrec private def nextRun(): Unit = {
-    closeRun()
-    joiner.stopIfCancelled()
-    joiner.yieldToOthers()
-    val most = pace.nextLength(System.nanoTime)
+    endRun()
+    SparkSchedulerState.stopIfKilled(task)
+    runtime.yieldToPasses()
+    val most = math.max(pace.nextLength(System.nanoTime), 1 + joiner.idleCores)
     val (assignment, fetcher) = round.claim(attempt, task.stageId(), group, most, fetchMillis)(open)
     fetchMillis = 0
-    group = PartialFunction.condOpt(assignment.reply) { case work: SchedulerReply.Work => work.group }
+    moveTo(PartialFunction.condOpt(assignment.reply) { case work: SchedulerReply.Work => work.group })
     assignment.reply match {
       case work: SchedulerReply.Work =>
         val start = System.nanoTime
@@ -86,7 +92,7 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
         fetchMillis = (System.nanoTime - start) / 1000000
         val slices = work.slice +: assignment.more
         pace.begin(slices.length, System.nanoTime)
-        rows = joiner.rows(fetcher.get.buffer, new ConcurrentLinkedQueue(slices.toSeq.asJava))
+        rows = joiner.rows(fetcher.get.buffer, slices.toSeq)
       case pause: SchedulerReply.Wait =>
         Thread.sleep(pause.millis)
         nextRun()
@@ -116,22 +122,29 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
     runtime.ask[Any](round.id, DriverRequest.Remapped(passResult.result.get.asInstanceOf[MapPassResult]))
   }
 
-  private def closeRun(): Unit = {
-    joiner.close()
+  private def endRun(): Unit = {
+    joiner.endRun()
     rows = Iterator.empty
   }
 
+  private def moveTo(next: Option[Int]): Unit = {
+    runtime.joiningThreads.addAndGet(next.size - group.size)
+    group = next
+  }
+
   private def finish(): Unit = if (!done) {
-    closeRun()
+    val last = group
+    moveTo(None)
+    endRun()
     if (task.isFailed() || task.isInterrupted()) {
-      val worked = group.isDefined
-      group.foreach(round.abandon(_, task.isInterrupted()))
+      val worked = last.isDefined
+      last.foreach(round.abandon(_, task.isInterrupted()))
       // If this does not get through, the driver finds out from the scheduler.
       Try(
         runtime
           .ask[Any](round.id, DriverRequest.Failed(attempt, failure.filter(_ => worked).map(MessageSerializer.write))))
     } else {
-      group.foreach(round.leave)
+      last.foreach(round.leave)
       runtime.ask[Any](round.id, DriverRequest.StoppedEarly(attempt))
     }
   }

@@ -23,6 +23,10 @@ object DriverRequest {
    */
   final case class NextSlices(attempt: TaskAttempt, stage: Int, held: Array[Int], most: Int, fetchMillis: Long)
       extends DriverRequest
+
+  /** Asks for a fresh copy of the [[JoinTaskDescriptor]]. */
+  case object Descriptor extends DriverRequest
+
   final case class Failed(attempt: TaskAttempt, cause: Option[Array[Byte]]) extends DriverRequest
   final case class StoppedEarly(attempt: TaskAttempt) extends DriverRequest
 

@@ -1,28 +1,41 @@
 package hypercube.spark.executor
 
-import java.util.Queue
 import java.util.function.BooleanSupplier
 
 import scala.annotation.tailrec
+import scala.jdk.CollectionConverters._
 
 import hypercube.core.join.{AtomCursor, LocalJoin}
 import hypercube.core.shuffle.{Slice, SliceRunner, TileBuffer}
-import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.hypercube.SparkSchedulerState
 
-/** Joins slices for a task, on one thread at a time. */
-private final class SliceJoiner(descriptor: JoinTaskDescriptor, runtime: ExecutorRuntime, task: TaskContext)
-    extends LocalJoin.Host {
+/**
+ * Joins slices for a task, on one thread at a time.
+ *
+ * @param descriptor is used by no other thread, since expressions and the functions of users may have state
+ * @param checkCancelled throws if the work is no longer wanted
+ * @param pulse is called on the joining thread before each slice, and now and then within one
+ */
+private final class SliceJoiner(
+    descriptor: JoinTaskDescriptor,
+    runtime: ExecutorRuntime,
+    checkCancelled: () => Unit,
+    pulse: () => Unit)
+    extends LocalJoin.Host
+    with AutoCloseable {
   private lazy val join = new LocalJoin(descriptor.query, descriptor.order, this, descriptor.batchRows)
   private lazy val output = OutputProjector(descriptor.tuples, descriptor.totals, descriptor.batchRows, join)
   private var runner: SliceRunner = _
 
-  /** The rows of the slices, which are taken from the queue as they are needed. */
-  def rows(buffer: TileBuffer, slices: Queue[Slice]): Iterator[InternalRow] = output.rows(() => advance(buffer, slices))
+  def divide(buffer: TileBuffer, slice: Slice, most: Int): Seq[Slice] =
+    SliceRunner.divide(buffer, slice, join, most).asScala.toSeq
+
+  /** The rows of the slices that `take` gives, until it gives none. */
+  def rows(buffer: TileBuffer, take: () => Option[Slice]): Iterator[InternalRow] =
+    output.rows(() => advance(buffer, take))
 
   /** Gives back the memory of the slice in hand. */
-  def close(): Unit = if (runner != null) {
+  override def close(): Unit = if (runner != null) {
     runner.close()
     runner = null
   }
@@ -30,18 +43,23 @@ private final class SliceJoiner(descriptor: JoinTaskDescriptor, runtime: Executo
   override def condition(condition: Int, cursors: Array[AtomCursor]): BooleanSupplier =
     OutputProjector.condition(descriptor.tuples, condition, cursors, this)
 
-  override def yieldToOthers(): Unit = runtime.yieldToPasses()
+  override def yieldToOthers(): Unit = {
+    runtime.yieldToPasses()
+    pulse()
+  }
 
-  override def stopIfCancelled(): Unit = SparkSchedulerState.stopIfKilled(task)
+  override def stopIfCancelled(): Unit = checkCancelled()
 
-  @tailrec private def advance(buffer: TileBuffer, slices: Queue[Slice]): Boolean =
+  @tailrec private def advance(buffer: TileBuffer, take: () => Option[Slice]): Boolean =
     runner != null && runner.next() || {
       close()
-      val slice = slices.poll()
-      slice != null && {
-        stopIfCancelled()
-        runner = new SliceRunner(buffer, slice, join, runtime.cores)
-        advance(buffer, slices)
+      take() match {
+        case None => false
+        case Some(slice) =>
+          stopIfCancelled()
+          pulse()
+          runner = new SliceRunner(buffer, slice, join, runtime.cores)
+          advance(buffer, take)
       }
     }
 }

@@ -101,5 +101,8 @@ object SparkSchedulerState {
   def decline(task: TaskContext): Nothing =
     throw new CommitDeniedException("The work is on another executor", task.stageId(), task.partitionId(), 0)
 
+  /** Lets this thread evaluate expressions for the task, which read their settings from its context. */
+  def actFor(task: TaskContext): Unit = TaskContext.setTaskContext(task)
+
   def stopIfKilled(task: TaskContext): Unit = task.killTaskIfInterrupted()
 }
