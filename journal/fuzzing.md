@@ -225,7 +225,7 @@ the blocks ran in the cube. [What was mended](meeting-spark.md) is told elsewher
   raises it too, so it probably escapes only because another input is empty. Seeds 1601951 and 2201464 failed alike in one run and not in the next.
 - **Seed 3451693** gives its cells 290 bytes, is cut into 1.5 million slices, and takes more than the five minutes allowed. In `9fc08a9` the planner
   priced the request for each slice, and the seed took 38 s. But then `FetchGroupQueueTest` found no small cell that was still cut into pieces, so that path
-  would have gone untested, and we took the change back. It is the only difference between that engine and today's.
+  would have gone untested, and we took the change back. It is the only difference between that engine and today's. The seed passes since [slices are handed out in runs](idle-cores.md).
 
 Two allowances were added after the first run. Spark fails on some nested WITHs with an error that has no name, which now counts as shared like any
 other. The second let a case pass if the engine answered and Spark, as the oracle, overflowed. A second reader showed that this could hide a wrong answer, so it
