@@ -76,8 +76,14 @@ final class PassPlanner {
         final Map<AtomCopy, Long> weightsWhenRevised = new HashMap<>();
 
         boolean isCyclic = true;
+
+        /** The atom that leads the revision under way, if there is one. */
         AtomCopy leader;
+
+        /** At its last revision: the pairs of rows that shared a key, and each atom's rows. */
         long matchingPairs;
+
+        final Map<Integer, Long> rowsWhenPaired = new HashMap<>();
 
         Link(List<AtomCopy> atoms) {
             this.atoms = atoms;
@@ -134,13 +140,49 @@ final class PassPlanner {
                     AtomCopy fewest = isEmpty ? new AtomCopy(atom, 0) : fewest(atom);
                     return new ReductionResult.Survivors(fewest.copy(), isEmpty ? 0 : rows(fewest), filteredRows[atom]);
                 });
-        long pairs = links.stream().mapToLong(link -> link.matchingPairs).max().orElse(0);
-        return new ReductionResult(atoms.toList(), isEmpty ? 0 : pairs, passes, filterBytes, networkBytes, cpuNanos);
+        return new ReductionResult(atoms.toList(), isEmpty ? 0 : paths(), passes, filterBytes, networkBytes, cpuNanos);
     }
 
     /** Whether some atom of the join has no rows left. */
     boolean isEmpty() {
         return known.stream().anyMatch(rows -> !plan.isLookedUp(rows.atom()) && rows(rows) == 0);
+    }
+
+    /**
+     * Follows the links from the smallest atom on, those that multiply the paths least first, until all atoms are reached.
+     * Bounds and the links that close cycles are ignored.
+     */
+    private double paths() {
+        int first = IntStream.of(joined)
+                .boxed()
+                .min(Comparator.comparingLong(atom -> rows(fewest(atom))))
+                .orElseThrow();
+        Set<Integer> reached = new HashSet<>(Set.of(first));
+        double paths = rows(fewest(first));
+        while (reached.size() < joined.length) {
+            Optional<Link> next = links.stream()
+                    .filter(link -> link.atoms.stream().anyMatch(rows -> reached.contains(rows.atom())))
+                    .filter(link -> link.atoms.stream().anyMatch(rows -> !reached.contains(rows.atom())))
+                    .min(Comparator.comparingDouble(link -> fanOut(link, reached)));
+            if (next.isEmpty()) {
+                return Double.POSITIVE_INFINITY;
+            }
+            paths *= fanOut(next.get(), reached);
+            next.get().atoms.forEach(rows -> reached.add(rows.atom()));
+        }
+        return paths;
+    }
+
+    /** How many partners a path has at the link. Its pairs are taken to have shrunk since as much as its atoms have. */
+    private double fanOut(Link link, Set<Integer> reached) {
+        double pairs = link.matchingPairs;
+        long ownRows = 1;
+        for (AtomCopy atom : link.atoms) {
+            long rows = rows(fewest(atom.atom()));
+            pairs *= Math.min(1, (double) rows / link.rowsWhenPaired.getOrDefault(atom.atom(), rows));
+            ownRows = reached.contains(atom.atom()) ? Math.max(ownRows, rows) : ownRows;
+        }
+        return Math.max(1, pairs / ownRows);
     }
 
     /** Peels off the atoms with one link and the links with one atom, until only cycles and their bridges are left. */
@@ -161,7 +203,11 @@ final class PassPlanner {
         lastPass.forEach(this::learn);
         for (Link link : justRevised) {
             link.atoms.forEach(rows -> link.weightsWhenRevised.put(rows, weight(rows, link.isCyclic)));
-            link.matchingPairs = link.leader == null ? 0 : latest.get(link.leader, Figure.MATCHING_PAIRS);
+            if (link.leader != null) {
+                link.matchingPairs = latest.get(link.leader, Figure.MATCHING_PAIRS);
+                link.atoms.forEach(rows -> link.rowsWhenPaired.put(rows.atom(), rows(rows)));
+                link.leader = null;
+            }
         }
         justRevised = List.of();
     }
@@ -200,7 +246,7 @@ final class PassPlanner {
     /** The next pass of semi-joins or masks, or of what must come before it. Empty when more would not pay. */
     private List<ShardOperation> revise() {
         if (due.isEmpty() && seeding == null) {
-            boolean isEnough = IntStream.of(joined).allMatch(this::isKnown)
+            boolean isEnough = links.stream().noneMatch(link -> link.weightsWhenRevised.isEmpty())
                     && joinedRows() <= plan.limits().enoughRows();
             if (isEnough || passes >= PASSES_PER_LINK * links.size()) {
                 return List.of();

@@ -8,12 +8,12 @@ import java.util.List;
  * What a reduction has left, over all shards.
  *
  * @param atoms by atom. Those of the lookups are missing if the lookups were left out
- * @param matchingPairs about how many pairs of survivors share a key, at the link where they are most
+ * @param paths a rough forecast of the partial tuples that a join of the survivors forms; infinite for a product
  * @param filterBytes all the sets of rows and masks that shards sent each other
  * @param networkBytes the part of that, and of the counts, that went to another executor
  */
 public record ReductionResult(
-        List<Survivors> atoms, long matchingPairs, int passes, long filterBytes, long networkBytes, long cpuNanos)
+        List<Survivors> atoms, double paths, int passes, long filterBytes, long networkBytes, long cpuNanos)
         implements Serializable {
 
     /**

@@ -2,11 +2,23 @@ package hypercube.spark.batch
 
 import java.util.concurrent.locks.ReentrantLock
 
-import hypercube.core.reduce.CoverSelector
-import hypercube.spark.recognise.{KeyLookup, TableJoinGraph}
+import scala.concurrent.duration._
 
-/** A join that a session has said it will run, with the lookups below and above it. */
-private final case class ExpectedJoin(graph: TableJoinGraph, lookups: Seq[KeyLookup])
+import hypercube.core.query.InequalityBound
+import hypercube.core.reduce.CoverSelector
+import hypercube.spark.recognise.{KeyLookup, TableKey, TableRead}
+
+/**
+ * What a join asks of a layout: the parts of its `TableJoinGraph` that hold no plan, so that a batch can keep thousands.
+ *
+ * @param reads by atom
+ * @param lookups those below the join and those above it
+ */
+private final case class ExpectedJoin(
+    reads: Map[Int, TableRead],
+    variables: Seq[Seq[Map[Int, TableKey]]],
+    bounds: Seq[InequalityBound],
+    lookups: Seq[KeyLookup])
 
 /** The joins that one session expects to run. The first of them to run has a layout and covering queries chosen for them all. */
 private final class Batch {
@@ -15,17 +27,25 @@ private final class Batch {
   private var planned = Vector.empty[ExpectedJoin]
   private var chosen: Either[String, ClusterLayout] = Left("the batch has no join")
   private var chosenCovers: Option[CoverSelector] = None
+  private var standsUntil = Deadline.now
 
   def expect(join: ExpectedJoin): Unit = synchronized(unplanned :+= join)
 
-  /** @param choose is given the joins that have been expected since it was last called */
+  /**
+   * Chooses again when more joins have been expected. After a while it also does if it has no layout that can be built,
+   * since the cluster may have grown or healed.
+   *
+   * @param choose is given the joins that were expected last
+   */
   def layout(choose: Seq[ExpectedJoin] => Either[String, ClusterLayout]): Either[String, ClusterLayout] = exclusively {
-    val joins = synchronized(unplanned)
-    if (joins.nonEmpty) {
+    val more = synchronized(unplanned)
+    if (more.nonEmpty || standsUntil.isOverdue() && !chosen.exists(_.isWorthAwaiting)) {
+      val joins = if (more.nonEmpty) more else planned
       chosen = choose(joins)
       chosenCovers = None
       planned = joins
-      synchronized { unplanned = unplanned.drop(joins.size) }
+      standsUntil = Batch.Patience.fromNow
+      synchronized { unplanned = unplanned.drop(more.size) }
     }
     chosen
   }
@@ -34,7 +54,6 @@ private final class Batch {
   def covers(layout: ClusterLayout)(choose: Seq[ExpectedJoin] => CoverSelector): Option[CoverSelector] = exclusively {
     Option.when(chosen.contains(layout)) {
       chosenCovers = chosenCovers.orElse(Some(choose(planned)))
-      planned = Vector.empty
       chosenCovers.get
     }
   }
@@ -44,4 +63,8 @@ private final class Batch {
     try work
     finally choosing.unlock()
   }
+}
+
+private object Batch {
+  private val Patience = 2.minutes
 }

@@ -82,7 +82,7 @@ private[spark] final class BatchExplainer(
     val (unreduced, blocks) = joins(name).partitionMap(join => preview.flatMap(_.reductionOf(join)).toRight(join))
     if (blocks.nonEmpty) {
       val ceilings = blocks.map(_.ceilings).reduce(_ plus _)
-      val otherRows = unreduced.flatMap(_.graph.atoms.values).map(_.read.table.rows).sum
+      val otherRows = unreduced.flatMap(_.reads.values).map(_.table.rows).sum
       val cost = blocks.map(_.cost).sum + BatchCostModel.unreducedJoin(otherRows.toDouble)
       Explained(new BatchPlan.Query(name, Optional.of(ceilings), Optional.empty), blocks, cost)
     } else {

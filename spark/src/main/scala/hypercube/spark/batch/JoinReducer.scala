@@ -39,8 +39,9 @@ private final class JoinReducer(
     listener.follow(progress)
     for {
       layout <- layoutFor(cube.block)
-      join <- JoinReducer.read(session, cube, above)(layout.definition.indexOf(_).isDefined).toRight(None)
-      reduced <- Using.resource(layout.use())(_ => reduce(join, layout, JoinReducer.Tries))
+      graph <- TableJoinGraph.of(session, cube.block)(layout.definition.indexOf(_).isDefined).toRight(None)
+      join = JoinReducer.requirements(graph, cube, above)
+      reduced <- Using.resource(layout.use())(_ => reduce(graph, join, layout, JoinReducer.Tries))
     } yield reduced
   } catch {
     case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
@@ -72,6 +73,7 @@ private final class JoinReducer(
     }
 
   @tailrec private def reduce(
+      graph: TableJoinGraph,
       join: ExpectedJoin,
       layout: ClusterLayout,
       tries: Int): Either[Option[String], ReducedJoin] = {
@@ -79,14 +81,19 @@ private final class JoinReducer(
       try {
         if (batch.isDefined && layout.ready.isEmpty) progress.awaitingLayout(Some(layout.definition.estimate))
         val generation = if (batch.isDefined) Some(layout.generation().get()) else layout.ready
-        Some(generation.toRight(None).flatMap(reduceOn(join, layout, _, isRepeat = tries < JoinReducer.Tries)))
+        Some(generation.toRight(None).flatMap(reduceOn(graph, join, layout, _, isRepeat = tries < JoinReducer.Tries)))
       } catch {
         case lost: ExecutionException if Reduction.isLoss(lost.getCause) && tries > 1 && layout.isWorthAwaiting => None
       }
-    if (outcome.isDefined) outcome.get else reduce(join, layout, tries - 1)
+    if (outcome.isDefined) outcome.get else reduce(graph, join, layout, tries - 1)
   }
 
-  private def reduceOn(join: ExpectedJoin, layout: ClusterLayout, generation: LayoutGeneration, isRepeat: Boolean) = {
+  private def reduceOn(
+      graph: TableJoinGraph,
+      join: ExpectedJoin,
+      layout: ClusterLayout,
+      generation: LayoutGeneration,
+      isRepeat: Boolean) = {
     val lost = Option.when(isRepeat)("The layout was lost in a pass, so the semi-joins were begun again.")
     val built = SurvivorService.reportLayout(generation, listener).map { cost =>
       f"The tables were laid out first, for this query and the next: ${cost.rows}%,d rows were moved in " +
@@ -110,7 +117,7 @@ private final class JoinReducer(
       listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
       val notes = lost.toSeq ++ built ++ covering.map(JoinReducer.describe(_, run.ofCover)) :+
         s"Semi-joins over the layout ${JoinReducer.describe(run.result)}."
-      val reduced = new ReducedJoin(runtime, join.graph, planner, reduction, run, singleCellBytes, millis, notes)
+      val reduced = new ReducedJoin(runtime, graph, planner, reduction, run, singleCellBytes, millis, notes)
       scope.hold(reduced.lease)
       // A grid that reads the tables can fold their uses together, and loses nothing with the layout.
       val pays = reduced.isSingleCell || covering.isDefined || conf.features.eager ||
@@ -195,7 +202,7 @@ private[spark] object JoinReducer {
     val found = Seq.newBuilder[ExpectedJoin]
     def visit(plan: LogicalPlan): Unit = RowPath.of(plan) match {
       case RowPath(cube: CubeJoin, _, _, joins) =>
-        found ++= read(session, cube, joins.map(_._1))(_ => true)
+        found ++= TableJoinGraph.of(session, cube.block)(_ => true).map(requirements(_, cube, joins.map(_._1)))
         (joins.map(_._1.right) ++ cube.block.sources.map(_.plan)).foreach(visit)
       case path => (path.joins.map(_._1.right) ++ path.leaf.children).foreach(visit)
     }
@@ -238,9 +245,9 @@ private[spark] object JoinReducer {
     s"It starts from what is left of a covering query for ${cover.members} similar ones" +
       reducedNow.fold(".")(result => s", whose semi-joins ${describe(result)}.")
 
-  private def read(session: SparkSession, cube: CubeJoin, above: Seq[Join])(
-      isWanted: TableSnapshot => Boolean): Option[ExpectedJoin] =
-    TableJoinGraph.of(session, cube.block)(isWanted).map { graph =>
-      ExpectedJoin(graph, graph.innerLookups ++ above.flatMap(graph.lookupAbove(cube, _)))
-    }
+  private def requirements(graph: TableJoinGraph, cube: CubeJoin, above: Seq[Join]): ExpectedJoin = ExpectedJoin(
+    graph.atoms.transform((_, atom) => atom.read),
+    graph.variables,
+    graph.bounds,
+    graph.innerLookups ++ above.flatMap(graph.lookupAbove(cube, _)))
 }

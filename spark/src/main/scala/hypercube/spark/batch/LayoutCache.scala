@@ -83,7 +83,7 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
       wanted: Seq[TableCopies],
       cluster: ClusterSize,
       conf: HypercubeConf) = {
-    val known = layouts.find { layout =>
+    val known = layouts.filter(_.isWorthAwaiting).find { layout =>
       wanted.forall(copies => layout.definition.tables.exists(_.copies.serves(copies))) &&
       conf.shards.forall(_ == layout.definition.spec.shards)
     }

@@ -37,7 +37,7 @@ private object LayoutDesigner {
     val composite = joins.flatMap(keysOf(_, _.size > 1)).filterNot { case (table, key) =>
       key.columns.exists(column => simple.contains(table -> TableKey(Seq(column))))
     }
-    val reads = joins.flatMap(join => join.graph.atoms.values.map(_.read) ++ join.lookups.map(_.read)).groupBy(_.table)
+    val reads = joins.flatMap(join => join.reads.values ++ join.lookups.map(_.read)).groupBy(_.table)
     val measures = joins.flatMap(measuresOf).groupMap(_._1)(_._2)
     (simple ++ composite).groupMap(_._1)(_._2).toSeq.sortBy { case (table, _) => (-table.rows, table.id) }.map {
       case (table, uses) =>
@@ -76,9 +76,9 @@ private object LayoutDesigner {
 
   /** Each table with each key that the join's variables and lookups have there, once. */
   private def keysOf(join: ExpectedJoin, byParts: Seq[_] => Boolean): Seq[(TableSnapshot, TableKey)] = {
-    def tableOf(atom: Int) = join.graph.atoms(atom).read.table
+    def tableOf(atom: Int) = join.reads(atom).table
     // Where a part of a composite key is computed, the plain parts are still links.
-    val variables = join.graph.variables.flatMap { parts =>
+    val variables = join.variables.flatMap { parts =>
       if (ReductionPlanner.wholeKeys(parts).size > 1) Seq(parts) else parts.map(Seq(_))
     }
     val ofVariables = variables.filter(byParts).map(ReductionPlanner.wholeKeys).filter(_.size > 1).flatMap {
@@ -92,10 +92,10 @@ private object LayoutDesigner {
   }
 
   /** The columns that a bound compares with the same column of another row. */
-  private def measuresOf(join: ExpectedJoin): Seq[(TableSnapshot, Int)] = join.graph.bounds
+  private def measuresOf(join: ExpectedJoin): Seq[(TableSnapshot, Int)] = join.bounds
     .flatMap(bound => Seq(bound.low, bound.high))
     .filter(measure => measure.column >= 0 && !measure.floating)
-    .map(measure => join.graph.atoms(measure.atom).read.table -> measure.column)
+    .map(measure => join.reads(measure.atom).table -> measure.column)
 
   private def neededColumns(read: TableRead): Seq[Int] =
     read.columns ++ read.ranges.map(_.column) ++ read.predicates.flatMap(TableRead.columnsOf)

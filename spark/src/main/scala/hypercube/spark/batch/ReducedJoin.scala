@@ -44,7 +44,7 @@ private[spark] final class ReducedJoin private[batch] (
   /** It has no way to step back from an error in a key or a filter, so there must be none. */
   val isSingleCell: Boolean = planner.atoms.size == block.query.size && hasLookups &&
     survivors.indices.map(atom => survivors(atom).rows * (ReducedJoin.IndexBytes + planner.rowBytes(atom))).sum <=
-    cellBytes && run.result.matchingPairs <= ReducedJoin.MostPairsInOneTask && planner.isConnected && graph.cannotFail &&
+    cellBytes && run.result.paths <= ReducedJoin.MostPathsInOneTask && graph.cannotFail &&
     planner.atoms.forall { atom =>
       graph.atoms(atom).between.forall { plan =>
         plan.subqueriesAll.isEmpty && joinsOn(plan).forall(graph.lookupBelow(atom, _).exists(planner.lookups.contains))
@@ -76,14 +76,15 @@ private[spark] final class ReducedJoin private[batch] (
       progress: JoinProgress,
       totals: Option[GroupedOutput],
       listener: QueryListener) = {
+    val mayBeLost = !runtime.context.isLocal
     val own = survivors.take(block.query.size)
     val estimate = EstimateBuilder.ofOneCell(
       block.query,
       own.map(_.rows).toArray,
       own.map(_.filteredRows.toDouble).toArray,
       runtime.scheduler.slots,
-      !runtime.context.isLocal)
-    val (ledger, account) = (new SingleCellLedger(estimate, service), runtime.scheduler.newShuffleId())
+      mayBeLost)
+    val (ledger, account) = (new SingleCellLedger(estimate, service, mayBeLost), runtime.scheduler.newShuffleId())
     runtime.open(account, ledger)
     val execution = Option(runtime.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
     val reading = SurvivorReading.InOneTask(Some(CellAccount(account, execution)))
@@ -182,8 +183,8 @@ private object ReducedJoin {
   /** What a row takes in a cell beside its columns: its place in an index, and its packed form. */
   private val IndexBytes = 80
 
-  /** About a second's work. */
-  private val MostPairsInOneTask = 100000000L
+  /** A few seconds' work at most, since bounds spare the join most of them. */
+  private val MostPathsInOneTask = 1e8
 
   private val TaskRows = 500000L
 }

@@ -7,7 +7,7 @@ import hypercube.core.query.{ImpliedBounds, InequalityBound, Measure}
 import hypercube.core.reduce.{AtomCopy, ReductionPlan, RowPredicate}
 import hypercube.core.tile.RangeFilter
 import hypercube.spark.codegen.{LayoutPredicate, SessionSettings}
-import hypercube.spark.recognise.{KeyLookup, TableJoinGraph, TableKey, TableRead}
+import hypercube.spark.recognise.{KeyLookup, TableKey, TableRead}
 
 /**
  * Puts a join in a layout's terms. Whatever the layout lacks is left out, which only makes the reduction keep more.
@@ -19,10 +19,9 @@ private final class ReductionPlanner(
     layout: ClusterLayout,
     tables: Seq[LocalLayout.TableSummary],
     settings: SessionSettings) {
-  private val graph: TableJoinGraph = join.graph
 
   /** The block's atoms that are reduced, in the order in which the plan numbers them. */
-  val atoms: Seq[Int] = graph.atoms.keys.toSeq.sorted.filter(atom => isLaidOut(graph.atoms(atom).read))
+  val atoms: Seq[Int] = join.reads.keys.toSeq.sorted.filter(atom => isLaidOut(join.reads(atom)))
 
   private val placedLookups = for {
     lookup <- join.lookups.distinct if atoms.contains(lookup.atom) && isLaidOut(lookup.read)
@@ -34,23 +33,16 @@ private final class ReductionPlanner(
   /** Those that are reduced. The plan numbers them on after the atoms. */
   val lookups: Seq[KeyLookup] = placedLookups.map(_._1)
 
-  val reads: Seq[TableRead] = atoms.map(graph.atoms(_).read) ++ lookups.map(_.read)
+  val reads: Seq[TableRead] = atoms.map(join.reads) ++ lookups.map(_.read)
 
   /** A composite key is one link if the layout has it, and otherwise a link for each of its columns that it has. */
-  private val links: Seq[Seq[AtomCopy]] = graph.variables.flatMap { parts =>
+  private val links: Seq[Seq[AtomCopy]] = join.variables.flatMap { parts =>
     def linked(keys: Map[Int, TableKey]) =
       Some(atoms.flatMap(atom => keys.get(atom).flatMap(copyBy(atom, _)))).filter(_.size > 1)
     linked(ReductionPlanner.wholeKeys(parts)).fold(parts.flatMap(linked))(Seq(_))
   }
 
   def hasLinks: Boolean = links.nonEmpty
-
-  /** Whether links join all the atoms. Otherwise the survivors say nothing of how many tuples there may be. */
-  def isConnected: Boolean = atoms
-    .foldLeft(Set(0)) { (reached, _) =>
-      reached ++ links.map(_.map(_.atom)).filter(_.exists(reached)).flatten
-    }
-    .size == atoms.size
 
   def plan(limits: ReductionPlan.Limits): ReductionPlan = new ReductionPlan(
     copied(reads.map(relation)),
@@ -87,12 +79,12 @@ private final class ReductionPlanner(
 
   /** The stated bounds, what follows from them and from the equalities, and of all that only what a link can test. */
   private def bounds: Seq[InequalityBound] = {
-    val stated = graph.bounds.filter(bound => holdsFor(bound.low) && holdsFor(bound.high))
+    val stated = join.bounds.filter(bound => holdsFor(bound.low) && holdsFor(bound.high))
     val carried =
       for (bound <- stated; low <- equalTo(bound.low); high <- equalTo(bound.high))
         yield bound.between(low, high)
     val equalities = for {
-      parts <- graph.variables if parts.size > 1
+      parts <- join.variables if parts.size > 1
       part <- parts
       low <- exactColumns(part)
       high <- exactColumns(part) if low != high
@@ -111,7 +103,7 @@ private final class ReductionPlanner(
   }
 
   private def equalTo(measure: Measure): Seq[Measure] = {
-    val same = graph.variables.flatten.map(exactColumns).find {
+    val same = join.variables.flatten.map(exactColumns).find {
       _.exists(other => other.atom == measure.atom && other.column == measure.column)
     }
     same.filterNot(_ => measure.mayBeOutOfRange).getOrElse(Seq(measure))
@@ -129,7 +121,7 @@ private final class ReductionPlanner(
   } yield new Measure("", planned, column, measure.floating, measure.divisor)
 
   private def copyBy(atom: Int, key: TableKey): Option[AtomCopy] =
-    copiesOf(graph.atoms(atom).read).copyBy(key).map(new AtomCopy(atoms.indexOf(atom), _))
+    copiesOf(join.reads(atom)).copyBy(key).map(new AtomCopy(atoms.indexOf(atom), _))
 
   private def isLaidOut(read: TableRead): Boolean =
     layout.definition.indexOf(read.table).isDefined && copiesOf(read).serves(read)

@@ -7,8 +7,12 @@ import hypercube.core.report.{JoinEstimate, JoinReport, RetryBudgetExhaustedExce
 import hypercube.spark.driver.{JoinLedger, RequestHandler}
 import hypercube.spark.executor.{DriverRequest, FailureReply, MessageSerializer}
 
-/** Charges each fetch of a single cell's rows as it is granted, and refuses one that would pass 1.5 times the estimate. */
-private final class SingleCellLedger(estimate: JoinEstimate, survivors: SurvivorService)
+/**
+ * Charges each fetch of a single cell's rows as it is granted, and refuses one that would pass 1.5 times the estimate.
+ *
+ * @param mayBeLost if not, as in local mode, a second fetch is no retry: the program has asked for the output twice
+ */
+private final class SingleCellLedger(estimate: JoinEstimate, survivors: SurvivorService, mayBeLost: Boolean)
     extends RequestHandler
     with JoinLedger {
   private val chargedRows = mutable.Map.empty[Long, Long].withDefaultValue(0L)
@@ -21,7 +25,7 @@ private final class SingleCellLedger(estimate: JoinEstimate, survivors: Survivor
     request match {
       case DriverRequest.ChargeSurvivors(atom, reader) =>
         val rows = estimate.atoms.get(atom).rows
-        if (chargedRows(reader) + rows <= 1.5 * estimate.rows) chargedRows(reader) += rows
+        if (!mayBeLost || chargedRows(reader) + rows <= 1.5 * estimate.rows) chargedRows(reader) += rows
         else {
           val reason = "Fetching the join's rows once more would shuffle over 1.5 times the estimate"
           FailureReply(failures.getOrElse(reader, MessageSerializer.write(new RetryBudgetExhaustedException(reason))))
