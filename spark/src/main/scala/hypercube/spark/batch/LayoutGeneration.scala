@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.{AtomicLong, AtomicReference}
 import scala.collection.mutable
 import scala.concurrent.ExecutionContext
 import scala.jdk.CollectionConverters._
+import scala.jdk.FutureConverters._
 import scala.util.{Failure, Success}
 
 import hypercube.core.layout.{LocalLayout, ShardAssignment}
@@ -112,6 +113,8 @@ private final class LayoutGeneration(
 
   override def answer(request: DriverRequest): Any = request match {
     case DriverRequest.LayoutBroken(reason, suspects) => cutOff(reason, suspects)
+    case DriverRequest.RelaySurvivors(survivors, shard) =>
+      ask[Array[Byte]](assignment.owner(shard), LayoutCommand.Pack(survivors, shard)).asScala
     case other => throw new IllegalArgumentException(s"$other is not for a layout")
   }
 

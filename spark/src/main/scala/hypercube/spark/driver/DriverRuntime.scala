@@ -3,11 +3,10 @@ package hypercube.spark.driver
 import java.lang.ref.WeakReference
 import java.util.concurrent.{ConcurrentHashMap, TimeoutException}
 
-import scala.concurrent.{Await, Future}
+import scala.concurrent.{Await, ExecutionContext, Future}
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
-import scala.util.Try
-import scala.util.control.NonFatal
+import scala.util.{Success, Try}
 
 import hypercube.spark.executor.{DriverRequest, ExecutorCommand, ExecutorRuntime, FailureReply, MessageSerializer}
 import org.apache.spark.{SparkContext, SparkEnv}
@@ -88,12 +87,17 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
     handlers(round) = new WeakReference(handler)
   }
 
-  private def answer(bytes: Array[Byte]): Array[Byte] = MessageSerializer.write {
-    try {
+  private def answer(bytes: Array[Byte]): Future[Array[Byte]] = {
+    implicit val sameThread: ExecutionContext = ExecutionContext.parasitic
+    val reply = Try {
       val (round, request) = MessageSerializer.read[(Int, DriverRequest)](bytes)
       val handler = handlers.get(round).flatMap(weak => Option(weak.get))
       handler.getOrElse(throw new IllegalStateException(s"Round $round has ended")).answer(request)
-    } catch { case NonFatal(failure) => FailureReply(MessageSerializer.write(failure)) }
+    } match {
+      case Success(later: Future[_]) => later
+      case now => Future.fromTry(now)
+    }
+    reply.recover[Any](failure => FailureReply(MessageSerializer.write(failure))).map(MessageSerializer.write)
   }
 }
 

@@ -3,6 +3,7 @@ package hypercube.spark.executor
 import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, ThreadFactory}
 
 import scala.concurrent.{ExecutionContext, Future}
+import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.{Success, Try}
@@ -25,6 +26,7 @@ private final class ExecutorLayouts(
     threads: ThreadFactory) {
   private val members = new ConcurrentHashMap[Int, LayoutMember]().asScala
   private var endpoint: Option[PeerEndpoint] = None
+  private val unreachable = new ConcurrentHashMap[PeerAddress, Deadline]().asScala
   private val pool = new PriorityThreadPool(runtime.cores, threads)
 
   /** Commands take effect in the order in which they come. */
@@ -42,10 +44,23 @@ private final class ExecutorLayouts(
   def local(set: SurvivorSet, shard: Int): Option[Iterator[ColumnarRows]] =
     members.get(set.generation).filter(_.holds(shard)).flatMap(member => Try(member.survivors(set, shard)).toOption)
 
-  /** The survivors in some of a member's shards, as blocks whose tile is their shard. */
+  /**
+   * The survivors in some of a member's shards, as blocks whose tile is their shard.
+   *
+   * If the member cannot be reached, they come by way of the driver. The fault may well be at this end, where Spark goes
+   * on starting tasks, and then no new layout would help.
+   */
   def fetch(member: PeerAddress, set: SurvivorSet, shards: Array[Int]): CompletableFuture[Array[Byte]] =
     if (member.executor == env.executorId) CompletableFuture.completedFuture(set).thenApply(pack(_, shards))
-    else peers.ask(member, set.generation, isRequest = true, MessageSerializer.write((set, shards)))
+    else if (unreachable.get(member).exists(_.hasTimeLeft())) relayed(set, shards)
+    else {
+      val direct = peers.ask(member, set.generation, isRequest = true, MessageSerializer.write((set, shards)))
+      direct.exceptionallyCompose { _ =>
+        unreachable.filterInPlace((_, until) => until.hasTimeLeft())
+        unreachable(member) = ExecutorLayouts.RelayTime.fromNow
+        relayed(set, shards)
+      }
+    }
 
   def close(): Unit = {
     members.values.foreach(_.close())
@@ -67,6 +82,7 @@ private final class ExecutorLayouts(
     case build: LayoutCommand.Build => members(generation).build(build).asScala
     case reduce: LayoutCommand.Reduce => members(generation).reduce(reduce).asScala
     case release: LayoutCommand.Release => Future.successful(members(generation).announce(release))
+    case LayoutCommand.Pack(set, shard) => Future(pack(set, Array(shard)))(runtime.waitingThreads)
     case LayoutCommand.Close => Future.successful(members.remove(generation).foreach(_.close()))
   }
 
@@ -95,6 +111,12 @@ private final class ExecutorLayouts(
       })
     }
 
+  /** One shard at a time, so that the driver holds little. */
+  private def relayed(set: SurvivorSet, shards: Array[Int]): CompletableFuture[Array[Byte]] =
+    CompletableFuture.supplyAsync(
+      () => shards.flatMap(shard => runtime.ask[Array[Byte]](set.generation, DriverRequest.RelaySurvivors(set, shard))),
+      runtime.waitingThreads)
+
   private def pack(set: SurvivorSet, shards: Array[Int]): Array[Byte] = {
     val (writer, blocks, columns) = (new TileBlockWriter, new ByteWriter, set.columns.indices.toArray)
     for (shard <- shards; rows <- members(set.generation).survivors(set, shard)) {
@@ -102,4 +124,10 @@ private final class ExecutorLayouts(
     }
     blocks.toArray
   }
+}
+
+private object ExecutorLayouts {
+
+  /** For so long after a fetch has failed, no task waits for that member's silence again. */
+  private val RelayTime = 1.minute
 }

@@ -27,6 +27,9 @@ object LayoutCommand {
   /** Goes to the member that was told to reduce, which tells the others. */
   final case class Release(id: Long, reason: String) extends LayoutCommand
 
+  /** Answered with the blocks of one shard's survivors. */
+  final case class Pack(survivors: SurvivorSet, shard: Int) extends LayoutCommand
+
   case object Close extends LayoutCommand
 }
 

@@ -49,6 +49,9 @@ object DriverRequest {
   final case class LocateSurvivors(atom: Int) extends DriverRequest
   final case class SurvivorsUnreadable(survivors: SurvivorSet, executor: String, reason: String) extends DriverRequest
 
+  /** For a reader that cannot reach the shard's owner. Answered with the blocks that the owner would have sent. */
+  final case class RelaySurvivors(survivors: SurvivorSet, shard: Int) extends DriverRequest
+
   /** Survivors have come from other executors. `otherRows` are those among them that no estimate covers. */
   final case class SurvivorsMoved(otherRows: Long, bytes: Long) extends DriverRequest
 

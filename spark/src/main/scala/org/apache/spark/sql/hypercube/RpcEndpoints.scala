@@ -22,7 +22,7 @@ object RpcEndpoints {
 
   private case object Ping
 
-  final class Driver(env: SparkEnv, answer: Array[Byte] => Array[Byte]) {
+  final class Driver(env: SparkEnv, answer: Array[Byte] => Future[Array[Byte]]) {
     private val mailboxes = new ConcurrentHashMap[String, (RpcEndpointRef, Long)]
     private val unanswered = new ConcurrentHashMap[Future[_], String]
 
@@ -32,7 +32,8 @@ object RpcEndpoints {
         override val rpcEnv: RpcEnv = env.rpcEnv
         override def threadCount(): Int = math.min(4, Runtime.getRuntime.availableProcessors)
         override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
-          case request: Array[Byte] => context.reply(answer(request))
+          case request: Array[Byte] =>
+            answer(request).onComplete(_.fold(context.sendFailure, context.reply))(ExecutionContext.parasitic)
           case (executor: String, mailbox: RpcEndpointRef, memoryBytes: Long) =>
             mailboxes.put(executor, (mailbox, memoryBytes))
             context.reply(true)
