@@ -139,8 +139,9 @@ private final class LayoutGeneration(
         .map(MessageSerializer.read[Either[LayoutFailure, T]])(ExecutionContext.parasitic)
         .onComplete {
           case Success(Right(result)) => reply.complete(result)
-          case Success(Left(LayoutFailure(reason, false))) => reply.completeExceptionally(new RuntimeException(reason))
-          case Success(Left(LayoutFailure(reason, true))) => lose(reason)
+          case Success(Left(LayoutFailure(reason, false, _))) =>
+            reply.completeExceptionally(new RuntimeException(reason))
+          case Success(Left(LayoutFailure(reason, true, suspects))) => cutOff(reason, suspects)
           case Failure(cause) => lose(s"Executor ${executors(member)} did not answer: $cause")
         }(ExecutionContext.parasitic)
     }

@@ -36,7 +36,11 @@ private final class ExecutorLayouts(
       .flatten
       .transform { outcome =>
         Success(MessageSerializer.write(outcome.toEither.left.map { failure =>
-          LayoutFailure(ExceptionUtils.getRootCauseMessage(failure), members.get(generation).forall(isBroken))
+          val member = members.get(generation)
+          LayoutFailure(
+            ExceptionUtils.getRootCauseMessage(failure),
+            member.forall(isBroken),
+            member.toSeq.flatMap(cutOff))
         }))
       }(ExecutionContext.parasitic)
 
@@ -88,10 +92,13 @@ private final class ExecutorLayouts(
 
   private def isBroken(member: LayoutMember): Boolean = member.exchange.broken.isDone
 
+  private def cutOff(member: LayoutMember): Seq[String] =
+    member.unreachable.toSeq.flatMap(peer => Seq(env.executorId, peer.executor))
+
   /** If this does not get through, the driver has lost this executor, and so knows anyway. */
   private def reportBroken(generation: Int, member: LayoutMember, failure: Throwable): Unit = Try {
-    val cutOff = member.unreachable.toSeq.flatMap(peer => Seq(env.executorId, peer.executor))
-    runtime.ask[Any](generation, DriverRequest.LayoutBroken(ExceptionUtils.getRootCauseMessage(failure), cutOff))
+    val reason = ExceptionUtils.getRootCauseMessage(failure)
+    runtime.ask[Any](generation, DriverRequest.LayoutBroken(reason, cutOff(member)))
   }
 
   private def peers: PeerEndpoint = synchronized {

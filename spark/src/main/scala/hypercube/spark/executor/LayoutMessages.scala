@@ -49,8 +49,11 @@ final case class BuiltLayout(
     bytes: Long,
     networkBytes: Long)
 
-/** @param isLayoutLost whether the layout has failed, and not just the command */
-final case class LayoutFailure(reason: String, isLayoutLost: Boolean)
+/**
+ * @param isLayoutLost whether the layout has failed, and not just the command
+ * @param cutOff as in [[DriverRequest.LayoutBroken]], since either may reach the driver first
+ */
+final case class LayoutFailure(reason: String, isLayoutLost: Boolean, cutOff: Seq[String])
 
 /**
  * An atom's survivors, as one building of a layout has them.
