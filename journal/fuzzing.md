@@ -20,6 +20,7 @@ A quarter of the seeds draw one block over awkward types, as this section descri
 
 A case fails on a wrong multiset, an error, a fallback that is not an outer, semi or anti join, more rounds than the query
 needs, or rows shuffled outside 0.9 to 1.1 of the estimate. It is then shrunk and printed as SQL to paste into Spark.
+The baseline and the excuses are now [stricter](#stock-spark-as-the-baseline) than the sections in between say.
 
 **Two oracles.** Spark's own joins mean exactly what we must mean, but would double the cost. DuckDB, in process, is
 much cheaper, but with the engine absent it disagreed with Spark on 67 of the first
@@ -230,3 +231,26 @@ the blocks ran in the cube. [What was mended](meeting-spark.md) is told elsewher
 Two allowances were added after the first run. Spark fails on some nested WITHs with an error that has no name, which now counts as shared like any
 other. The second let a case pass if the engine answered and Spark, as the oracle, overflowed. A second reader showed that this could hide a wrong answer, so it
 is gone again. It had excused two of the 130 cases, probably the seeds 1201041 and 1800012 of the first run, whose answers are therefore unchecked.
+
+## Stock Spark as the baseline
+
+"Spark without the engine" was our own session with the join switched off, in which two of our rules still fired. An error of those rules would have excused
+itself. The baseline is now a session that has no extension at all. One thing of ours cannot be kept from it: the numbers of WITH definitions
+start at 2^32 in the whole JVM.
+
+Every way to pass without meeting all the checks is an `Excuse`. Each is counted, and a run fails if one passes its cap, which is two cases and a share of all.
+
+| Excuse | What must hold | Cap |
+|---|---|--:|
+| Stock Spark fails too | It raises the same error. Internal errors must also begin with the same words | 0.5% |
+| Stock Spark misses the error by a bug of its own | DuckDB raises one when it follows the text, and Spark's own joins raise the same with only [the mends](../docs/spark-fixes.md) installed | 0.05% |
+| Stock Spark overflows where the engine answers | Stock Spark gives the engine's rows when its arithmetic wraps around instead | 0.05% |
+| Under 0.9 of the estimate was shuffled | Stock Spark's plan has a limit above a join, or some block was never read | 3% |
+
+So estimates have a lower bound again, in nested queries and on clusters. On a cluster an estimate may hold a reserve, but no more than the third that losing one
+executor needs. We had guessed that nested queries stop early too often for a bound; none of the first 1,500 did.
+
+**Seed 3201747 was Spark's bug, and our guess about an empty input was wrong.** Stock Spark drops the sort and the correlation of the query's LATERAL
+([the second of its wrong answers](../docs/spark-fixes.md)), keeps three rows of the whole table, and so never meets the row whose cast fails.
+In the shrunk case, DuckDB shows that `'n/a 8'` passes every join before the cast. The error is right, and the engine is unchanged. `FuzzerTest` runs the seed.
+

@@ -125,7 +125,27 @@ What is left is among [the limits](../docs/guarantees.md) of the second promise.
 A fault run lost a `row_number()` query to one killed executor, because Spark chose among stale peers ([the last check](last-check.md)). The test
 for that fix then failed once itself, on a fast start, and not in twelve more runs, so its cause is not proven. It counted executors without waiting
 for both to register, and could take the one that it had killed for the newcomer. It now waits for the right ones. A copy that fails is also tried
-again for ten seconds; after that, or with no peer at all, the query goes on with one copy.
+again for ten seconds; after that, or with no peer at all, the query goes on with one copy. Its estimate and the driver's log say so.
+
+**Rows that outlive their query.** A cached DataFrame keeps the lineage of its join, which ends at the stored rows. Once the executors had moved to
+another gateway, every action on it failed, for good. These ways out were thought through, and only the last was built:
+
+| Option | |
+|---|---|
+| Compute a lost partition again, and accept it if its checksum is the same | Does nothing for ties or `rand()`, and other rows cannot stand in, since the key filters were made for the old ones |
+| A third copy on the driver | Pulls a whole input onto a gateway's disk |
+| Spark's reliable checkpoint | Needs a folder that a user's Spark may lack, and someone to tidy it after a crash |
+| **Plan the cache afresh, and fill all of it again** | `RebuildLostCaches`. It cannot help a `localCheckpoint`, or a Dataset object that already has its plan |
+
+We first called Spark's `recacheByPlan`. That normalises the cache's key a second time, after which no query found a cached WITH.
+A lazy `localCheckpoint` failed for a simpler reason: no job had told of it, so its request's end deleted the rows.
+
+## A Spark that stops
+
+A test of a stopping Spark once got `CANCELLED` instead of `GATEWAY_UNAVAILABLE`. In a loop, 7 of 60 stops did so. Spark stops its scheduler's thread by an
+interruption, which fails the job that the thread is submitting, and we took any interruption for a cancellation. A query that was still being planned
+failed in yet another way, with a `NullPointerException`. So the gateway now asks whether Spark has stopped, rather than read the error, and
+the interruption's text is also known, for clients that have only that. Then 600 of 600 stops gave the right code.
 
 ## Drawing the line
 
