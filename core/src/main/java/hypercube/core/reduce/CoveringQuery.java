@@ -22,7 +22,11 @@ import java.util.stream.IntStream;
 public final class CoveringQuery {
     /** Equal for similar queries. */
     record Form(
-            int table, int atoms, List<List<AtomCopy>> links, Set<List<Integer>> limits, Set<List<Integer>> bounds) {}
+            int table,
+            int atoms,
+            List<ReductionPlan.Link> links,
+            Set<List<Integer>> limits,
+            Set<List<Integer>> bounds) {}
 
     private final ReductionPlan plan;
     private final Form form;
@@ -95,12 +99,13 @@ public final class CoveringQuery {
                 .filter(atom -> numbers[atom] >= 0)
                 .mapToObj(plan.atoms()::get);
         var links = plan.links().stream()
-                .map(link -> link.stream()
+                .map(link -> link.atoms().stream()
                         .filter(rows -> numbers[rows.atom()] >= 0)
                         .map(rows -> new AtomCopy(numbers[rows.atom()], rows.copy()))
                         .toList())
                 .filter(link -> link.size() > 1)
-                .sorted(Comparator.comparing(List::toString));
+                .sorted(Comparator.comparing(List::toString))
+                .map(ReductionPlan.Link::of);
         var bounds = plan.bounds().stream()
                 .filter(bound ->
                         numbers[bound.low().atom()] >= 0 && numbers[bound.high().atom()] >= 0)
@@ -142,7 +147,7 @@ public final class CoveringQuery {
                         .map(range -> new RangeFilter(
                                 own.column(), Math.min(own.low(), range.low()), Math.max(own.high(), range.high()))));
         var predicates = one.predicates().stream().filter(predicate -> has(other, predicate));
-        return new Relation(one.table(), one.tableRows(), ranges.toList(), predicates.toList());
+        return new Relation(one.table(), one.tableRows(), ranges.toList(), predicates.toList(), Relation.ANY_COPY);
     }
 
     /** Empty if no one bound between these columns follows from every core's. */

@@ -92,7 +92,7 @@ final class PassPlanner {
 
     PassPlanner(ReductionPlan plan) {
         this.plan = plan;
-        this.links = plan.links().stream().map(Link::new).toList();
+        this.links = plan.links().stream().map(link -> new Link(link.atoms())).toList();
         this.joined = IntStream.range(0, plan.atoms().size())
                 .filter(atom -> !plan.isLookedUp(atom))
                 .toArray();
@@ -362,21 +362,19 @@ final class PassPlanner {
         if (plan.limits().coversOthers()) {
             return updates(links.stream().flatMap(link -> link.atoms.stream()));
         }
-        if (hasLookedUp
-                || plan.lookups().isEmpty()
-                || joinedRows() > plan.limits().mostLookupRows()) {
+        if (hasLookedUp || plan.lookups().isEmpty()) {
             return List.of();
         }
-        List<ShardOperation> before = updates(plan.lookups().stream().map(ReductionPlan.Lookup::source));
+        List<ShardOperation> before = updates(plan.lookups().stream().flatMap(lookup -> lookup.sources().stream()));
         if (!before.isEmpty()) {
             return before;
         }
         hasLookedUp = true;
         return distinct(plan.lookups().stream()
                 .map(lookup -> new Revise(
-                        List.of(lookup.source(), lookup.target()),
+                        List.of(lookup.sources().get(0), lookup.target()),
                         List.of(new SemiJoin(1, 0, false)),
-                        heavyKeys(lookup.source()))));
+                        heavyKeys(lookup.sources().get(0)))));
     }
 
     private List<ShardOperation> scansOfUnknownAtoms() {

@@ -1,7 +1,6 @@
 package hypercube.core.reduce;
 
 import hypercube.core.report.ReductionFigures;
-import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -26,8 +25,8 @@ public final class ReductionCeilings {
     /** A pass has at most one transfer for each copy of an atom that a link or a lookup reads. */
     static ReductionFigures of(ReductionPlan plan, int shards) {
         long bytesPerPass = Stream.concat(
-                        plan.links().stream().flatMap(List::stream),
-                        plan.lookups().stream().map(ReductionPlan.Lookup::source))
+                        plan.links().stream().flatMap(link -> link.atoms().stream()),
+                        plan.lookups().stream().flatMap(lookup -> lookup.sources().stream()))
                 .distinct()
                 .mapToLong(rows ->
                         TwinMessages.mostBytes(plan.atoms().get(rows.atom()).tableRows(), shards))

@@ -7,16 +7,17 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /**
- * What every tuple of a join must satisfy, as far as a layout can test it. Columns are numbered as in the layout.
+ * What a row must satisfy for a query to need it, as far as a layout can test that. Columns are numbered as in the
+ * layout.
  *
- * @param links each a set of atoms whose keys are equal in every tuple
- * @param lookups the right sides of semi, anti and outer joins, which are thinned by the join and never thin it
+ * <p>Links join the atoms into components, and lookups lead from one component to another, never in a circle.
+ *
  * @param bounds between two atoms, on columns that the atoms' ranges keep from being null
  * @param cover a reduction whose survivors include all the rows that this one needs, or null
  */
 public record ReductionPlan(
         List<Relation> atoms,
-        List<List<AtomCopy>> links,
+        List<Link> links,
         List<Lookup> lookups,
         List<InequalityBound> bounds,
         Cover cover,
@@ -27,12 +28,40 @@ public record ReductionPlan(
      * One use of a table.
      *
      * @param predicates in the order in which they may be evaluated, after the ranges
+     * @param readCopy the copy in which its survivors must be left, or {@link #ANY_COPY}, or {@link #NEVER_READ}
      */
-    public record Relation(int table, long tableRows, List<RangeFilter> ranges, List<RowPredicate> predicates)
-            implements Serializable {}
+    public record Relation(
+            int table, long tableRows, List<RangeFilter> ranges, List<RowPredicate> predicates, int readCopy)
+            implements Serializable {
+        /** The survivors are left in whichever copy has fewest. */
+        public static final int ANY_COPY = -1;
 
-    /** Keeps the rows of {@code target} whose key is that of a survivor in {@code source}. */
-    public record Lookup(AtomCopy source, AtomCopy target) implements Serializable {}
+        /** The atom is only there to thin others. */
+        public static final int NEVER_READ = -2;
+    }
+
+    /**
+     * Atoms that share a key. A needed row of any of them has, at each other end, a needed partner in at least one of that
+     * end's atoms: a row with the same key that meets the bounds between the two atoms.
+     *
+     * @param ends each lists alternatives, which are the branches of a UNION ALL
+     */
+    public record Link(List<List<AtomCopy>> ends) implements Serializable {
+        /** A link without alternatives. */
+        public static Link of(List<AtomCopy> atoms) {
+            return new Link(atoms.stream().map(List::of).toList());
+        }
+
+        public List<AtomCopy> atoms() {
+            return ends.stream().flatMap(List::stream).toList();
+        }
+    }
+
+    /**
+     * A link that thins in one direction only: the target keeps the rows that have a partner among the survivors of one of
+     * the sources. It keeps the partners of all those survivors, needed or not, unless its other conditions drop them.
+     */
+    public record Lookup(List<AtomCopy> sources, AtomCopy target) implements Serializable {}
 
     /** @param atoms for each of this plan's atoms, the one in that reduction that stands for it, or -1 */
     public record Cover(long reduction, int[] atoms) implements Serializable {}
@@ -41,11 +70,9 @@ public record ReductionPlan(
      * @param enoughRows so few survivors are sooner joined than reduced further
      * @param leastMaskedRows cycle masks are worth their cost from so many survivors on
      * @param mostMaskedRows with more survivors than this, there is no memory for their masks
-     * @param mostLookupRows with more survivors than this, the lookups are left out
      * @param coversOthers whether other reductions will start from this one, and so need its survivors in every copy
      */
-    public record Limits(
-            long enoughRows, long leastMaskedRows, long mostMaskedRows, long mostLookupRows, boolean coversOthers)
+    public record Limits(long enoughRows, long leastMaskedRows, long mostMaskedRows, boolean coversOthers)
             implements Serializable {}
 
     /** A ceiling on the passes, whatever the data. */

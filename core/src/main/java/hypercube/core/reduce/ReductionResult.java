@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * What a reduction has left, over all shards.
  *
- * @param atoms by atom. Those of the lookups are missing if the lookups were left out
+ * @param atoms by atom
  * @param paths a rough forecast of the partial tuples that a join of the survivors forms; infinite for a product
  * @param filterBytes all the sets of rows and masks that shards sent each other
  * @param networkBytes the part of that, and of the counts, that went to another executor

@@ -7,10 +7,11 @@ import org.junit.jupiter.api.Test;
 
 class BatchCostModelTest {
     private static final long ROWS = 1_000_000;
-    private static final ReductionPlan.Relation HOP = new ReductionPlan.Relation(0, ROWS, List.of(), List.of());
+    private static final ReductionPlan.Relation HOP =
+            new ReductionPlan.Relation(0, ROWS, List.of(), List.of(), ReductionPlan.Relation.ANY_COPY);
     private static final ReductionPlan PATH = new ReductionPlan(
             List.of(HOP, HOP),
-            List.of(List.of(new AtomCopy(0, 1), new AtomCopy(1, 0))),
+            List.of(ReductionPlan.Link.of(List.of(new AtomCopy(0, 1), new AtomCopy(1, 0)))),
             List.of(),
             List.of(),
             null,

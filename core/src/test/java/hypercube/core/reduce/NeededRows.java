@@ -36,8 +36,8 @@ final class NeededRows {
         }
         for (ReductionPlan.Lookup lookup : plan.lookups()) {
             BitSet found = needed[lookup.target().atom()];
-            needed[lookup.source().atom()].stream()
-                    .forEach(row -> found.or(withKeyOf(lookup.source(), row, lookup.target())));
+            needed[lookup.sources().get(0).atom()].stream()
+                    .forEach(row -> found.or(withKeyOf(lookup.sources().get(0), row, lookup.target())));
         }
     }
 
@@ -73,7 +73,8 @@ final class NeededRows {
 
     private BitSet partners(Pairing pair) {
         var rows = (BitSet) filtered[pair.other].clone();
-        for (List<AtomCopy> link : plan.links()) {
+        for (List<AtomCopy> link :
+                plan.links().stream().map(ReductionPlan.Link::atoms).toList()) {
             for (AtomCopy own : link) {
                 link.stream()
                         .filter(other -> own.atom() == pair.atom && other.atom() == pair.other)

@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /** Draws joins over a layout. An atom is an edge, whose first two copies each hold one variable. */
 record RandomPlans(Random random, RandomLayout layout) {
     /** Reduces to the end, with masks and lookups, whatever that costs. */
-    static final Limits EAGER = new Limits(0, 0, Long.MAX_VALUE, Long.MAX_VALUE, false);
+    static final Limits EAGER = new Limits(0, 0, Long.MAX_VALUE, false);
 
     /** What the engine allows for rounding, which matters only for values that a double cannot hold. */
     private static final double SLACK = 1e-15;
@@ -64,11 +64,17 @@ record RandomPlans(Random random, RandomLayout layout) {
         if (links.isEmpty() || sharesACopy(links)) return draw();
         List<Lookup> lookups = new ArrayList<>();
         for (int joined = tables.size(); random.nextInt(4) == 0; ) {
-            lookups.add(new Lookup(anyCopy(tables, random.nextInt(joined)), addAtom(tables)));
+            lookups.add(new Lookup(List.of(anyCopy(tables, random.nextInt(joined))), addAtom(tables)));
         }
         var bounds = bounds(links);
         var atoms = IntStream.range(0, tables.size()).mapToObj(atom -> relation(atom, tables.get(atom), bounds));
-        return new ReductionPlan(atoms.toList(), List.copyOf(links), lookups, bounds, null, limits(false));
+        return new ReductionPlan(
+                atoms.toList(),
+                links.stream().map(ReductionPlan.Link::of).toList(),
+                lookups,
+                bounds,
+                null,
+                limits(false));
     }
 
     /** The same join without its lookups, and without some of its filters and bounds. */
@@ -81,7 +87,8 @@ record RandomPlans(Random random, RandomLayout layout) {
                         atom.ranges().stream()
                                 .map(range -> random.nextBoolean() ? range : RangeFilter.notNull(range.column()))
                                 .toList(),
-                        some(atom.predicates())));
+                        some(atom.predicates()),
+                        atom.readCopy()));
         return new ReductionPlan(atoms.toList(), plan.links(), List.of(), some(plan.bounds()), null, limits(true));
     }
 
@@ -94,7 +101,8 @@ record RandomPlans(Random random, RandomLayout layout) {
                         atom.ranges().stream()
                                 .map(range -> new RangeFilter(range.column(), moved(range.low()), moved(range.high())))
                                 .toList(),
-                        random.nextBoolean() ? atom.predicates() : some(atom.predicates())));
+                        random.nextBoolean() ? atom.predicates() : some(atom.predicates()),
+                        atom.readCopy()));
         var bounds = plan.bounds().stream()
                 .map(bound -> new InequalityBound(
                         bound.low(),
@@ -194,19 +202,14 @@ record RandomPlans(Random random, RandomLayout layout) {
         }
         List<RowPredicate> predicates = new ArrayList<>();
         while (random.nextInt(5) == 0) predicates.add(new MemoLength(table, random.nextInt(2, 6)));
-        return new Relation(table, rows.size(), ranges, predicates);
+        return new Relation(table, rows.size(), ranges, predicates, Relation.ANY_COPY);
     }
 
     private Limits limits(boolean coversOthers) {
         long rows = layout.rows();
         return random.nextInt(3) > 0
-                ? new Limits(0, 0, Long.MAX_VALUE, Long.MAX_VALUE, coversOthers)
-                : new Limits(
-                        random.nextLong(rows),
-                        random.nextLong(rows),
-                        random.nextLong(4 * rows),
-                        random.nextLong(2 * rows),
-                        coversOthers);
+                ? new Limits(0, 0, Long.MAX_VALUE, coversOthers)
+                : new Limits(random.nextLong(rows), random.nextLong(rows), random.nextLong(4 * rows), coversOthers);
     }
 
     private <T> List<T> some(List<T> items) {

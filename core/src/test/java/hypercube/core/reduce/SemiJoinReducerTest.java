@@ -81,13 +81,14 @@ class SemiJoinReducerTest {
             return Arrays.<Object>asList(id, id, next, null, null, null, null);
         });
         var layout = RandomLayout.of(List.of(new TestTable(rows.toList(), 2, -1, 4, 500)), 6);
-        var hop = new ReductionPlan.Relation(0, size, List.of(), List.of());
+        var hop = new ReductionPlan.Relation(0, size, List.of(), List.of(), ReductionPlan.Relation.ANY_COPY);
         var links = IntStream.range(0, 3)
                 .mapToObj(atom -> List.of(new AtomCopy(atom, 1), new AtomCopy((atom + 1) % 3, 0)))
+                .map(ReductionPlan.Link::of)
                 .toList();
         var atoms = List.of(hop, hop, hop);
         var masked = new ReductionPlan(atoms, links, List.of(), List.of(), null, RandomPlans.EAGER);
-        var noMasks = new ReductionPlan.Limits(0, 0, 0, 0, false);
+        var noMasks = new ReductionPlan.Limits(0, 0, 0, false);
         var unmasked = new ReductionPlan(atoms, links, List.of(), List.of(), null, noMasks);
         try (var members = new InMemoryMembers(layout, 3, random(0))) {
             assertEquals(3 * size, members.reduce(unmasked).await().result().rows());
@@ -151,7 +152,7 @@ class SemiJoinReducerTest {
         var drawing = new RandomPlans(random, layout);
         var first = drawing.draw();
         var plans = Stream.generate(() -> drawing.relative(first)).limit(6).toList();
-        var limits = new ReductionPlan.Limits(0, 0, Long.MAX_VALUE, 0, true);
+        var limits = new ReductionPlan.Limits(0, 0, Long.MAX_VALUE, true);
         int covered = 0;
         try (var members = members(layout, random)) {
             var selector = new CoverSelector(plans.subList(0, 3), atom -> 1, limits, members.summaries(), true);

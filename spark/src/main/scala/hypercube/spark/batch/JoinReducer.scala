@@ -166,7 +166,6 @@ private final class JoinReducer(
       (rows * JoinReducer.EnoughFraction).toLong.min(JoinReducer.SingleCellBytes / 1000),
       (rows * JoinReducer.MaskedFraction).toLong,
       if (conf.features.eager) Long.MaxValue else SemiJoinReducer.mostMaskedRows(layout.definition.workingBytes),
-      singleCellBytes / 100,
       coversOthers
     )
   }

@@ -80,7 +80,7 @@ private object LayoutPreview {
   private val SampledRows = 4096
 
   /** Limits say when a reduction stops. Neither ceilings nor covers depend on them. */
-  private val AnyLimits = new ReductionPlan.Limits(0, 0, 0, 0, false)
+  private val AnyLimits = new ReductionPlan.Limits(0, 0, 0, false)
 
   private def sampler(count: Int): (TaskContext, Iterator[ColumnarRows]) => Option[Array[Byte]] = (_, chunks) =>
     chunks.find(_.size > 0).map { rows =>

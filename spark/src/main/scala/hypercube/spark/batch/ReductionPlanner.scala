@@ -46,9 +46,9 @@ private final class ReductionPlanner(
 
   def plan(limits: ReductionPlan.Limits): ReductionPlan = new ReductionPlan(
     copied(reads.map(relation)),
-    copied(links.map(copied)),
+    copied(links.map(link => ReductionPlan.Link.of(copied(link)))),
     copied(placedLookups.zipWithIndex.map { case ((_, (source, copy)), index) =>
-      new ReductionPlan.Lookup(source, new AtomCopy(atoms.size + index, copy))
+      new ReductionPlan.Lookup(copied(Seq(source)), new AtomCopy(atoms.size + index, copy))
     }),
     copied(bounds),
     null,
@@ -74,7 +74,12 @@ private final class ReductionPlanner(
         settings
       )
     }
-    new ReductionPlan.Relation(indexOf(read), read.table.rows, copied(ranges), copied(predicates))
+    new ReductionPlan.Relation(
+      indexOf(read),
+      read.table.rows,
+      copied(ranges),
+      copied(predicates),
+      ReductionPlan.Relation.ANY_COPY)
   }
 
   /** The stated bounds, what follows from them and from the equalities, and of all that only what a link can test. */
