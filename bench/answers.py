@@ -1,8 +1,8 @@
 """DuckDB's answers and times for one data set, kept on disk so that DuckDB runs each query only once.
 
 Each query has a JSON file that is named by a hash of its text. It holds the number of rows, a digest of them that does
-not depend on their order, and DuckDB's seconds for each number of cores. A small answer is also kept as Parquet, which
-lets a failed check say which rows differ.
+not depend on their order, and DuckDB's seconds and CPU seconds for each number of cores. A small answer is also kept as
+Parquet, which lets a failed check say which rows differ.
 """
 
 import functools
@@ -19,10 +19,9 @@ MOST_ROWS_KEPT = 100_000
 
 
 class KeptAnswers:
-    def __init__(self, work, transfers, seed, memory=None):
-        self.folder = work / f"answers-{transfers}-{seed}"
-        self.data = functools.partial(engine.local_data, work, transfers, seed)
-        self.memory = memory
+    def __init__(self, tables, memory=None):
+        self.folder = tables.work / f"answers-{tables.label}"
+        self.tables, self.memory = tables, memory
         self.reader = duckdb.connect(config={"threads": engine.cores()})
         self.reader.execute("SET enable_progress_bar = false")
 
@@ -33,15 +32,19 @@ class KeptAnswers:
         """Has DuckDB answer the query, unless its answer is kept already."""
         if not self.has(sql):
             self._oracle.answer(sql)
-            self._save(sql, seconds={})
+            self._save(sql, costs={})
 
-    def seconds(self, sql):
+    def cost(self, sql):
         """DuckDB's time on these cores, over native tables and in its better join order."""
-        seconds, cores = self._read(sql)["seconds"] if self.has(sql) else {}, str(engine.cores())
-        if cores not in seconds:
-            (seconds[cores],) = self._oracle.seconds(sql, runs=1)
-            self._save(sql, seconds)
-        return seconds[cores]
+        costs, cores = self._costs(sql), str(engine.cores())
+        if cores not in costs:
+            (costs[cores],) = self._oracle.costs(sql, runs=1)
+            self._save(sql, costs)
+        return costs[cores]
+
+    def least_cpu_seconds(self, sql):
+        """DuckDB's CPU time on whichever number of cores needed least, or None if the query was never timed."""
+        return min((cost.cpu_seconds for cost in self._costs(sql).values()), default=None)
 
     def check(self, sql, result):
         """Whether the Parquet files in the folder `result` hold the answer, as a multiset. If not, prints why."""
@@ -65,20 +68,24 @@ class KeptAnswers:
 
     @functools.cached_property
     def _oracle(self):
-        return oracle.Oracle(self.data(), native=True, memory=self.memory)
+        return oracle.Oracle(self.tables, native=True, memory=self.memory)
 
     def _count_lacking(self, whole, part):
         return self.reader.execute(f"SELECT count(*) FROM ({as_text(whole)} EXCEPT ALL {as_text(part)})").fetchone()[0]
 
-    def _save(self, sql, seconds):
+    def _save(self, sql, costs):
         self.folder.mkdir(parents=True, exist_ok=True)
         rows, digest = summarise(self._oracle.db, "answer")
         if rows <= MOST_ROWS_KEPT:
             self._oracle.db.execute(f"COPY answer TO '{self._file(sql, 'parquet')}'")
-        facts = {"sql": sql, "rows": rows, "digest": digest, "seconds": seconds, "duckdb": duckdb.__version__}
+        facts = {"sql": sql, "rows": rows, "digest": digest, "costs": costs, "duckdb": duckdb.__version__}
         unfinished = self._file(sql, f"{os.getpid()}.tmp")
         unfinished.write_text(json.dumps(facts))
         unfinished.replace(self._file(sql, "json"))
+
+    def _costs(self, sql):
+        kept = self._read(sql).get("costs", {}) if self.has(sql) else {}
+        return {cores: oracle.Cost(*cost) for cores, cost in kept.items()}
 
     def _read(self, sql):
         return json.loads(self._file(sql, "json").read_text())

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import engine
 import machine
+import tables
 
 
 def add_options(parser):
@@ -25,7 +26,7 @@ def add_options(parser):
 
 def measure(options, record):
     with engine.opened(options) as system:
-        system.load(engine.data_for(system, options))
+        system.load(tables.of(options))
         runs = Runs(system, options, record)
         system.run("query", runs.file)
         calm, struck = collections.defaultdict(list), collections.defaultdict(list)

@@ -10,7 +10,6 @@ from pathlib import Path
 
 LAUNCHER = Path(__file__).resolve().parent.parent / "hypercube"
 QUERIES = Path(__file__).resolve().parent / "queries"
-TABLES = ("transfers", "accounts", "devices")
 
 
 class Engine:
@@ -48,8 +47,9 @@ class Engine:
             sys.exit(f"`hypercube shell` ended with {shell.returncode}. See {self.log}.")
         return [row for line in shell.stdout.splitlines() for row in json.loads(line)]
 
-    def load(self, data):
-        return self.run("load", *(f"{table}={data}/{table}" for table in TABLES))["version"]
+    def load(self, tables):
+        place = tables.place_for(self)
+        return self.run("load", *(f"{name}={place}/{name}" for name in tables.names))["version"]
 
     def make_once(self, out, *words):
         """Runs a command whose --out is the same every time, unless that is there already."""
@@ -63,20 +63,6 @@ class Engine:
 def cores():
     """The cores that this process may use, so `taskset` confines DuckDB and the engine alike."""
     return len(os.sched_getaffinity(0))
-
-
-def local_data(work, transfers, seed):
-    folder = work / f"data-{transfers}-{seed}"
-    if not all((folder / table).exists() for table in TABLES):
-        Engine(["--home", work / "generator"], work).make_once(folder, "generate", "--transfers", transfers, "--seed", seed)
-    return folder
-
-
-def data_for(engine, options):
-    if not options.data:
-        return local_data(options.work, options.transfers, options.seed)
-    url = f"{options.data}/data-{options.transfers}-{options.seed}"
-    return engine.make_once(url, "generate", "--transfers", options.transfers, "--seed", options.seed)
 
 
 @contextlib.contextmanager

@@ -7,6 +7,7 @@ them. Those named by --time are also run and checked.
 import json
 
 import engine
+import tables
 
 MEANS = ("fold", "bands", "prune", "skew")
 CHOICES = {
@@ -35,7 +36,7 @@ def measure(options, record):
             script.append(f"CALL run({literal(sql)}, out => {literal(out.as_uri())})")
             record.expect(out, sql)
     with engine.opened(options) as system:
-        system.load(engine.data_for(system, options))
+        system.load(tables.of(options))
         rows = system.shell(script)
     in_order = (json.loads(row["estimate"]) for row in rows if "estimate" in row)
     estimates = {choice: {name: next(in_order) for name in queries} for choice in CHOICES}

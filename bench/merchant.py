@@ -4,6 +4,7 @@ Without the merchant, those transfers are not dropped: each goes to another acco
 """
 
 import engine
+import tables
 
 MERCHANT = "(SELECT dst FROM transfers GROUP BY dst ORDER BY count(*) DESC LIMIT 1)"
 TRANSFERS_WITHOUT = f"""
@@ -23,8 +24,9 @@ def measure(options, record):
     triangle = file.read_text()
     workers = ["--workers", options.workers] if options.workers else []
     with engine.opened(options) as system:
-        data = engine.data_for(system, options)
-        versions = {"with": system.load(data)}
+        source = tables.of(options)
+        data = source.place_for(system)
+        versions = {"with": system.load(source)}
         even = system.make_once(f"{data}-no-merchant", "query", TRANSFERS_WITHOUT, "--pairwise")
         versions["without"] = system.run("load", f"transfers={even}")["version"]
         meanings = {"with": triangle, "without": over(TRANSFERS_WITHOUT, triangle)}

@@ -18,9 +18,8 @@ from pathlib import Path
 import engine
 import machine
 import night_folder
+import tables
 import yardstick
-
-TODAY = "ts >= TIMESTAMP_NTZ '2026-12-29 00:00:00'"
 
 
 def add_options(parser):
@@ -108,18 +107,20 @@ class Nights:
 
     def __init__(self, system, options, record):
         self.system, self.options, self.record = system, options, record
-        data = engine.data_for(system, options)
-        self.first_version = system.load(data)
+        source = tables.of(options)
+        data, payments, today = source.place_for(system), source.payments, source.on_newest_day
+        self.first_version = system.load(source)
         self.waits, self.asked = [], itertools.count()
-        self.renewal = [f"transfers={data}/transfers"]
+        self.renewal = [f"{payments}={data}/{payments}"]
         if options.day_load or options.loads_beside:
-            self.today = system.make_once(f"{data}-today", "query", f"SELECT * FROM transfers WHERE {TODAY}")
+            newest = system.make_once(f"{data}-today", "query", f"SELECT * FROM {payments} WHERE {today}")
+            self.day_load = ["--append", f"{payments}={newest}"]
         else:
-            nothing = system.make_once(f"{data}-none", "query", "SELECT * FROM transfers LIMIT 0")
-            self.renewal = ["--append", f"transfers={nothing}"]
+            nothing = system.make_once(f"{data}-none", "query", f"SELECT * FROM {payments} LIMIT 0")
+            self.renewal = ["--append", f"{payments}={nothing}"]
         if options.day_load:
-            earlier = system.make_once(f"{data}-earlier", "query", f"SELECT * FROM transfers WHERE NOT {TODAY}")
-            self.renewal = [f"transfers={earlier}"]
+            earlier = system.make_once(f"{data}-earlier", "query", f"SELECT * FROM {payments} WHERE NOT {today}")
+            self.renewal = [f"{payments}={earlier}"]
 
     def time(self, name, *words, runs=None, **how):
         numbers = range(runs or self.options.runs)
@@ -136,7 +137,7 @@ class Nights:
         out = self.record.folder / name
         start = time.monotonic()
         if self.options.day_load:
-            version = self.system.run("load", "--append", f"transfers={self.today}")["version"]
+            version = self.system.run("load", *self.day_load)["version"]
         load_seconds = time.monotonic() - start
 
         process = self.system.start("night", folder, "--out", out, "--version", version, *words)
@@ -186,7 +187,7 @@ class Nights:
         return report["seconds"][0]
 
     def _write(self, folder, queries):
-        night_folder.write(folder, yardstick.WORKLOADS[self.options.workload].draw(queries, self.options.seed))
+        night_folder.write(folder, yardstick.draw(self.options, queries))
 
     def _keep_asking(self, ended):
         while not ended.is_set():
@@ -195,7 +196,7 @@ class Nights:
     def _keep_loading(self, loads, ended):
         """Each of these doubles the newest day's transfers, so a query that strayed from its version would be wrong."""
         while not ended.is_set():
-            loads.append(self.system.run("load", "--append", f"transfers={self.today}"))
+            loads.append(self.system.run("load", *self.day_load))
 
 
 def runs_of(night):

@@ -1,5 +1,6 @@
 """DuckDB, as the judge of answers and as the peer to beat."""
 
+import collections
 import math
 import os
 import shutil
@@ -10,11 +11,14 @@ import time
 
 import duckdb
 
-from engine import TABLES, cores
+from engine import cores
 
 # DuckDB's own join order runs out of memory on some rings. The order in which the queries are written never does.
 WRITTEN_ORDER = "SET disabled_optimizers = 'join_order,build_side_probe_side'"
 OWN_ORDER = "SET disabled_optimizers = ''"
+
+Cost = collections.namedtuple("Cost", "seconds cpu_seconds")
+UNFINISHED = Cost(math.inf, math.inf)
 
 
 class Oracle:
@@ -23,7 +27,8 @@ class Oracle:
     It may take half of the machine's memory unless `memory` says otherwise, and a quarter of the free disk.
     """
 
-    def __init__(self, data, native, memory=None):
+    def __init__(self, tables, native, memory=None):
+        data = tables.local()
         half_of_memory = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES") // 2
         self.db = duckdb.connect(
             config={
@@ -34,36 +39,36 @@ class Oracle:
             }
         )
         self.db.execute("SET enable_progress_bar = false")
-        for table in TABLES:
+        for table in tables.names:
             self.db.execute(f"CREATE {'TABLE' if native else 'VIEW'} {table} AS FROM '{data / table}/*.parquet'")
 
     def answer(self, sql):
         """Runs the query in whichever join order can finish."""
-        if all(math.isinf(self._time(order, sql)) for order in (WRITTEN_ORDER, OWN_ORDER)):
+        if all(self._run(order, sql) is UNFINISHED for order in (WRITTEN_ORDER, OWN_ORDER)):
             sys.exit(f"DuckDB ran out of memory in both join orders, on:\n{sql}")
 
-    def seconds(self, sql, runs):
-        """The times of the better of the written join order and DuckDB's own, which is stopped once it has lost."""
-        written = [self._time(WRITTEN_ORDER, sql) for _ in range(runs)]
+    def costs(self, sql, runs):
+        """The costs of the better of the written join order and DuckDB's own, which is stopped once it has lost."""
+        written = [self._run(WRITTEN_ORDER, sql) for _ in range(runs)]
         own = []
-        while len(own) < runs and math.inf not in own:
-            own.append(self._time(OWN_ORDER, sql, give_up_after=max(written)))
-        best = written if math.inf in own else min(written, own, key=statistics.median)
-        if math.inf in best:
+        while len(own) < runs and UNFINISHED not in own:
+            own.append(self._run(OWN_ORDER, sql, give_up_after=max(written).seconds))
+        best = written if UNFINISHED in own else min(written, own, key=statistics.median_low)
+        if UNFINISHED in best:
             sys.exit(f"DuckDB ran out of memory in both join orders, on:\n{sql}")
         return best
 
-    def _time(self, order, sql, give_up_after=math.inf):
+    def _run(self, order, sql, give_up_after=math.inf):
         self.db.execute(order)
         alarm = threading.Timer(min(give_up_after, threading.TIMEOUT_MAX / 2), self.db.interrupt)
         alarm.daemon = True
         alarm.start()
-        start = time.perf_counter()
+        start, cpu_start = time.perf_counter(), time.process_time()
         try:
             self.db.execute(f"CREATE OR REPLACE TABLE answer AS {sql}")
-            return time.perf_counter() - start
+            return Cost(time.perf_counter() - start, time.process_time() - cpu_start)
         except (duckdb.InterruptException, duckdb.OutOfMemoryException):
-            return math.inf
+            return UNFINISHED
         finally:
             alarm.cancel()
             alarm.join()  # A late interrupt must not strike the next statement.

@@ -7,6 +7,7 @@ import json
 import statistics
 
 import engine
+import tables
 
 
 def add_options(parser):
@@ -19,7 +20,7 @@ def add_options(parser):
 def measure(options, record):
     files = [file for file in sorted(engine.QUERIES.glob("*.sql")) if file.name.startswith(tuple(options.only))]
     with engine.opened(options) as system:
-        system.load(engine.data_for(system, options))
+        system.load(tables.of(options))
 
         def run(file, variant, *words):
             out = record.folder / variant / file.stem
@@ -43,9 +44,8 @@ def compare_times(files, run, options, record):
     if not options.no_check:
         from oracle import Oracle  # Needs DuckDB, which --no-check does without.
 
-        data = engine.local_data(options.work, options.transfers, options.seed)
-        duckdb = Oracle(data, native=False, memory=options.duckdb_memory)
-        timers["DuckDB"] = lambda file: duckdb.seconds(file.read_text(), options.runs)
+        duckdb = Oracle(tables.of(options), native=False, memory=options.duckdb_memory)
+        timers["DuckDB"] = lambda file: [cost.seconds for cost in duckdb.costs(file.read_text(), options.runs)]
 
     print(f"{'seconds (median)':28}", *(f"{name:>10}" for name in timers))
     seconds = {name: {} for name in timers}

@@ -6,6 +6,10 @@ import statistics
 import sys
 import time
 
+import tables
+
+DATA_OPTIONS = ("workload", "transfers", "scale", "seed")
+
 
 class Record:
     def __init__(self, folder, options, facts):
@@ -15,12 +19,15 @@ class Record:
     def new(options):
         folder = options.work / f"{options.benchmark}-{time.strftime('%Y%m%d-%H%M%S')}"
         folder.mkdir(parents=True)
-        facts = {"command": sys.argv, "transfers": options.transfers, "seed": options.seed, "answers": {}, "ratios": []}
+        data = {name: value for name, value in vars(options).items() if name in DATA_OPTIONS}
+        facts = {"command": sys.argv, "data": data, "answers": {}, "ratios": []}
         return Record(folder, options, facts)
 
     @staticmethod
     def at(folder, options):
-        return Record(folder, options, json.loads((folder / "record.json").read_text()))
+        facts = json.loads((folder / "record.json").read_text())
+        vars(options).update(facts["data"])
+        return Record(folder, options, facts)
 
     def expect(self, result, sql):
         """Notes that the folder `result` claims to answer `sql` over the generated tables."""
@@ -42,7 +49,7 @@ class Record:
     def answers(self):
         from answers import KeptAnswers  # Needs DuckDB, which --no-check does without.
 
-        return KeptAnswers(self.options.work, self.facts["transfers"], self.facts["seed"], self.options.duckdb_memory)
+        return KeptAnswers(tables.of(self.options), self.options.duckdb_memory)
 
     def finish(self, checked=True):
         """Prints the ratios, unless an answer is wrong."""

@@ -5,16 +5,33 @@ import sys
 
 import batch
 import engine
+import layered
 import night_folder
+import tables
 import varied
 
-WORKLOADS = {"varied": varied, "batch": batch}
+WORKLOADS = {"varied": varied, "layered": layered, "batch": batch}
 QUERIES = 200
 
 
-def add_options(parser):
+def add_workload_options(parser):
     parser.add_argument("--workload", choices=WORKLOADS, default="varied", help="which night (default: varied)")
+    parser.add_argument("--scale", type=int, default=6, help="size of the layered night's data (default: 6)")
+
+
+def add_options(parser):
+    add_workload_options(parser)
     parser.add_argument("--queries", type=int, default=QUERIES)
+    parser.add_argument("--query-seed", type=int, help="another night over the same data (default: --seed)")
+
+
+def query_seed(options):
+    return options.seed if options.query_seed is None else options.query_seed
+
+
+def draw(options, queries):
+    """The first queries of the night that the options name, as (name, SQL)."""
+    return WORKLOADS[options.workload].draw(queries, query_seed(options))
 
 
 def sample(folder, seed):
@@ -25,14 +42,15 @@ def sample(folder, seed):
 
 def time_duckdb(answers, options):
     """How many queries DuckDB is timed on, and its seconds for all of them, one after another."""
-    queries = list(WORKLOADS[options.workload].draw(min(QUERIES, options.queries), options.seed))
-    return len(queries), sum(answers.seconds(sql) for _, sql in queries)
+    queries = list(draw(options, min(QUERIES, options.queries)))
+    return len(queries), sum(answers.cost(sql).seconds for _, sql in queries)
 
 
 def keep_answers(options):
     """Does all of DuckDB's work for a night ahead of it, and writes the night's queries."""
-    answers, folder = kept_answers(options), options.work / f"{options.workload}-{options.queries}-{options.seed}"
-    night_folder.write(folder, WORKLOADS[options.workload].draw(options.queries, options.seed))
+    answers = kept_answers(options)
+    folder = options.work / f"{options.workload}-{options.queries}-{query_seed(options)}"
+    night_folder.write(folder, draw(options, options.queries))
     print(f"The queries are in {folder}, and the answers go to {answers.folder}.")
     queries, seconds = time_duckdb(answers, options)
     print(f"DuckDB on {engine.cores()} cores, {queries} queries: {seconds:.1f} s")
@@ -41,8 +59,10 @@ def keep_answers(options):
 
 
 def check_night(options):
-    """Checks every result of a night whose answer is kept. One that was never published counts as wrong."""
+    """Checks every result of a night whose answer is kept. Unless --partial, a missing one counts as wrong."""
     answers, queries = kept_answers(options), night_folder.read(options.queries)
+    if options.partial:
+        queries = {result: sql for result, sql in queries.items() if (options.out / result).exists()}
     known = {result: sql for result, sql in queries.items() if answers.has(sql)}
     if not known:
         sys.exit(f"{answers.folder} has no answer to a query in {options.queries}. Run `bench/run answers` first.")
@@ -56,4 +76,4 @@ def check_night(options):
 def kept_answers(options):
     from answers import KeptAnswers  # Needs DuckDB, which --no-check does without.
 
-    return KeptAnswers(options.work, options.transfers, options.seed, options.duckdb_memory)
+    return KeptAnswers(tables.of(options), options.duckdb_memory)
