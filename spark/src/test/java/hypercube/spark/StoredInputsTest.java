@@ -32,8 +32,11 @@ class StoredInputsTest {
 
     private static final String JOINED =
             "SELECT n.id, n.place FROM (" + NUMBERED + ") n JOIN range(0, 101, 1, 2) b ON b.id = n.place";
+
+    /** As in Spark, each reader may number the rows anew, so each takes whole groups. */
     private static final String WITHOUT_A_JOIN = "WITH n AS (" + NUMBERED
-            + ") SELECT * FROM n WHERE id + 0 * place < 500 UNION ALL SELECT * FROM n WHERE id + 0 * place >= 500";
+            + ") SELECT * FROM n WHERE id % 10 + 0 * place < 5 UNION ALL SELECT * FROM n WHERE id % 10 + 0 * place >= 5";
+
     private static final Answer EACH_ID_ONCE = new Answer(List.of("1000 | 499500 | 50500"));
     private static final String WARNING = "only one executor";
 
