@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fuzz.Snapshots;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -194,6 +196,15 @@ class ReducedJoinTest {
         } finally {
             cached.unpersist();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSingleCellMayBeCheckpointed(boolean eagerly, @TempDir Path folder) {
+        spark.sparkContext().setCheckpointDir(folder.toString());
+        Hypercube.expect(spark.sql(RINGS));
+        var outcome = Outcome.of(spark, () -> spark.sql(RINGS).checkpoint(eagerly));
+        assertEquals(1, outcome.assertAnswer(Outcome.pairwise(spark, RINGS)).singleCells());
     }
 
     @Test

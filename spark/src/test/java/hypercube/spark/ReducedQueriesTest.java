@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fuzz.Snapshots;
 import java.lang.ref.WeakReference;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -14,6 +15,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -123,6 +125,16 @@ class ReducedQueriesTest {
             assertTrue(cell.phaseMillis().get("join") > 0);
             assertEquals(List.of(cell.phaseMillis().get("join")), cell.cellMillis());
         }
+    }
+
+    /** Spark computes the rows of such a checkpoint twice in one query, which is no retry. */
+    @Test
+    void aSingleCellMayBeCheckpointedLazily(@TempDir Path folder) {
+        var sql = "SELECT a.id, b.name FROM " + HOPS;
+        var spark = batch(LocalSpark.session(), sql);
+        spark.sparkContext().setCheckpointDir(folder.toString());
+        var outcome = Outcome.of(spark, () -> spark.sql(sql).checkpoint(false));
+        assertEquals(1, outcome.assertAnswer(Outcome.pairwise(spark, sql)).singleCells());
     }
 
     /** Gives the session a table of its own, and has it expect the queries. */
