@@ -68,3 +68,4 @@ for memory. A seed does not fix the timing, and this one had passed before witho
 `RunsOfSlicesTest` holds runs to all the promises of the scheduler's simulation. Its first form drew each run's length from the simulation's own random numbers, and seed 724 then passed the limit of
 one simulated hour. We blamed a task for hoarding the slices of a heavy piece, and weighed the even share by rows. The round then ended at the very same millisecond. Its heavy cell is a single slice on a slow machine, which
 no run touches. The extra draw had only changed that slice's random duration from 32 minutes to 53, and the test runs the round twice within its hour. The lengths now come from a counter, and the weighing is gone.
+A second reader checked this by putting the first draw back. Seed 724 alone fails, as described, and all 3,000 seeds pass when each of the two runs has an hour of its own.
