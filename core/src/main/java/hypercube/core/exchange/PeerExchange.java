@@ -93,6 +93,10 @@ public final class PeerExchange {
         return broken.copy();
     }
 
+    public boolean isBroken() {
+        return broken.isDone();
+    }
+
     /** Adds to what the peer gets in this step. It waits while too much is queued for the network. */
     public void post(int peer, Step step, byte[] part) {
         awaitRoom();

@@ -31,9 +31,6 @@ import java.util.stream.Stream;
  * result is the same whoever scanned which split.
  */
 public final class LayoutBuilder {
-    /** The exchange's steps for a layout. Reductions have positive numbers. */
-    private static final long OPERATION = -1;
-
     private static final int BLOCK_ROWS = 1 << 16;
 
     /** What the builder needs from the engine that it runs in. Any thread may call it. */
@@ -51,38 +48,54 @@ public final class LayoutBuilder {
     /** A block of rows for a shard. It is the {@code sequence}-th from a split, or from a shard of the first copy. */
     private record Parcel(int shard, int origin, long sequence, TileBlock block) {}
 
+    private final long operation;
     private final LayoutSpec spec;
     private final ShardAssignment assignment;
     private final PeerExchange exchange;
     private final PriorityThreadPool.Account threads;
     private final Host host;
-    private final CompletableFuture<Void> broken;
+    private final CompletableFuture<LocalLayout> outcome = new CompletableFuture<>();
     private final KeyedShard[][][] shards;
     private final AtomicLong networkBytes = new AtomicLong();
 
+    /** @param operation names its steps in the exchange. It is negative, since reductions have the positive numbers */
     public LayoutBuilder(
-            LayoutSpec spec, ShardAssignment assignment, PeerExchange exchange, PriorityThreadPool pool, Host host) {
+            long operation,
+            LayoutSpec spec,
+            ShardAssignment assignment,
+            PeerExchange exchange,
+            PriorityThreadPool pool,
+            Host host) {
+        this.operation = operation;
         this.spec = spec;
         this.assignment = assignment;
         this.exchange = exchange;
         this.threads = pool.newAccount();
         this.host = host;
-        this.broken = exchange.broken();
         this.shards = spec.tables().stream()
                 .map(table -> new KeyedShard[table.copies()][assignment.count(exchange.self())])
                 .toArray(KeyedShard[][][]::new);
     }
 
+    /** If it fails on one member, the others wait until they are stopped or the exchange is closed. */
     public CompletableFuture<LocalLayout> build() {
         var tables = IntStream.range(0, shards.length)
                 .mapToObj(table -> build(table).whenComplete((built, failure) -> {
                     if (failure != null) {
-                        exchange.close(failure);
+                        stop(failure);
                     }
                 }))
                 .toArray(CompletableFuture[]::new);
-        return CompletableFuture.allOf(tables)
-                .thenApply(built -> new LocalLayout(spec, assignment, exchange.self(), shards));
+        CompletableFuture.allOf(tables)
+                .thenRun(() -> outcome.complete(new LocalLayout(spec, assignment, exchange.self(), shards)));
+        return outcome.copy();
+    }
+
+    /** Fails the building here, unless it has ended. */
+    public void stop(Throwable cause) {
+        if (outcome.completeExceptionally(cause)) {
+            exchange.abandon(operation, cause);
+        }
     }
 
     /** What this member has sent to others. */
@@ -234,7 +247,7 @@ public final class LayoutBuilder {
     }
 
     private PeerExchange.Step step(int table, int copy) {
-        return new PeerExchange.Step(OPERATION, copy * shards.length + table);
+        return new PeerExchange.Step(operation, copy * shards.length + table);
     }
 
     private int[] allColumns(int table) {
@@ -242,7 +255,7 @@ public final class LayoutBuilder {
     }
 
     private void stopIfBroken() {
-        if (broken.isDone()) {
+        if (outcome.isDone() || exchange.isBroken()) {
             throw new CancellationException("The layout has been given up");
         }
     }

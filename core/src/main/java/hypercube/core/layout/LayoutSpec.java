@@ -23,6 +23,11 @@ public record LayoutSpec(int shards, List<Table> tables, long[] heavyKeys) imple
      */
     public record Table(int columns, int copies, int orderColumn) implements Serializable {}
 
+    /** Other tables, whose rows meet these in the same shards. */
+    public LayoutSpec withTables(List<Table> others) {
+        return new LayoutSpec(shards, List.copyOf(others), heavyKeys);
+    }
+
     /** The key's place among the heavy ones, or a negative number. */
     int heavyIndex(long key) {
         return Arrays.binarySearch(heavyKeys, key);

@@ -46,6 +46,13 @@ public final class LocalLayout {
         this.shards = shards;
     }
 
+    /** With the tables of another layout of the same shards and members, which are numbered on from this one's. */
+    public LocalLayout and(LocalLayout more) {
+        var tables = Stream.concat(spec.tables().stream(), more.spec.tables().stream());
+        var all = Stream.concat(Stream.of(shards), Stream.of(more.shards)).toArray(KeyedShard[][][]::new);
+        return new LocalLayout(spec.withTables(tables.toList()), assignment, member, all);
+    }
+
     public LayoutSpec spec() {
         return spec;
     }

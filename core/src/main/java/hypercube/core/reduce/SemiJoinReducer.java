@@ -68,9 +68,10 @@ public final class SemiJoinReducer {
      * Every member must be told to do this. If it fails on one, the others wait until they are told to release it.
      *
      * @param id positive, and never used again in this layout
+     * @param temporary tables that were laid out for one query. The plan numbers them on from the layout's own
      */
-    public CompletableFuture<ReductionResult> reduce(long id, ReductionPlan plan) {
-        var reduction = new Reduction(id, plan);
+    public CompletableFuture<ReductionResult> reduce(long id, ReductionPlan plan, List<LocalLayout> temporary) {
+        var reduction = new Reduction(id, plan, temporary.stream().reduce(layout, LocalLayout::and));
         reductions.put(id, reduction);
         return reduction.start();
     }
@@ -94,7 +95,7 @@ public final class SemiJoinReducer {
         Reduction reduction = find(id);
         int copy = reduction.outcome.join().atoms().get(atom).copy();
         int place = layout.assignment().place(shard);
-        var keyed = layout.shard(reduction.plan.atoms().get(atom).table(), copy, place);
+        var keyed = reduction.tables.shard(reduction.plan.atoms().get(atom).table(), copy, place);
         int[] rows = reduction.survivors(place, new AtomCopy(atom, copy));
         return IntStream.iterate(0, from -> from < rows.length, from -> from + CHUNK_ROWS)
                 .mapToObj(from ->
@@ -125,6 +126,7 @@ public final class SemiJoinReducer {
 
     private final class Reduction {
         final ReductionPlan plan;
+        final LocalLayout tables;
         final CompletableFuture<ReductionResult> outcome = new CompletableFuture<>();
         volatile boolean isReleased;
 
@@ -145,7 +147,8 @@ public final class SemiJoinReducer {
         private long filterBytes;
         private long networkBytes;
 
-        Reduction(long id, ReductionPlan plan) {
+        Reduction(long id, ReductionPlan plan, LocalLayout tables) {
+            this.tables = tables;
             this.id = id;
             this.plan = plan;
             this.planner = new PassPlanner(plan);
@@ -197,14 +200,17 @@ public final class SemiJoinReducer {
         }
 
         private void open() {
+            // The shared cache would keep a temporary table's shards after its query has ended.
+            var ownPredicates = new PredicateCache();
+            int lasting = layout.spec().tables().size();
             var filters = plan.atoms().stream()
-                    .map(atom -> new RelationFilter(atom, predicates))
+                    .map(atom -> new RelationFilter(atom, atom.table() < lasting ? predicates : ownPredicates))
                     .toList();
             Reduction cover = plan.cover() == null ? null : find(plan.cover().reduction());
             Arrays.setAll(
                     shards,
                     place -> new ShardReduction(
-                            plan, layout, place, filters, rows -> covered(cover, place, rows), this::stopIfReleased));
+                            plan, tables, place, filters, rows -> covered(cover, place, rows), this::stopIfReleased));
         }
 
         private int[] covered(Reduction cover, int place, AtomCopy rows) {

@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** The members of one layout, in this process. Each split is scanned by any of them. */
+/** The members of one layout, in this process. Each split is scanned by any of them, and the last few tables are temporary. */
 final class InMemoryMembers implements AutoCloseable {
     /** Only a guard against hanging, on a busy machine. */
     private static final int PATIENCE_SECONDS = 60;
@@ -28,6 +28,10 @@ final class InMemoryMembers implements AutoCloseable {
     private final ShardAssignment assignment;
     private final PriorityThreadPool pool = new PriorityThreadPool(3, Thread::new);
     private final List<LocalLayout> parts;
+
+    /** By table and member. */
+    private final List<List<LocalLayout>> temporary;
+
     private final List<SemiJoinReducer> reducers;
     private long reductions;
 
@@ -48,15 +52,11 @@ final class InMemoryMembers implements AutoCloseable {
         List<int[]> scanners = layout.tables().stream()
                 .map(table -> random.ints(table.splits(), 0, members).toArray())
                 .toList();
-        this.parts = onEach(member -> new LayoutBuilder(
-                                layout.spec(),
-                                assignment,
-                                network.exchanges.get(member),
-                                pool,
-                                new Scans(member, scanners))
-                        .build())
-                .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
-                .join();
+        int lasting = random.nextInt(1, layout.tables().size() + 1);
+        this.parts = build(0, lasting, scanners);
+        this.temporary = IntStream.range(lasting, layout.tables().size())
+                .mapToObj(table -> build(table, table + 1, scanners))
+                .toList();
         // Little enough that reductions have to wait for each other's memory.
         long workingBytes = 1 + random.nextInt(100) * layout.rows();
         this.reducers = IntStream.range(0, members)
@@ -67,8 +67,10 @@ final class InMemoryMembers implements AutoCloseable {
 
     List<TableSummary> summaries() {
         return IntStream.range(0, layout.tables().size())
-                .mapToObj(table -> parts.stream()
-                        .map(part -> part.summary(table))
+                .mapToObj(table -> IntStream.range(0, parts.size())
+                        .mapToObj(member -> temporaryOf(member).stream()
+                                .reduce(parts.get(member), LocalLayout::and)
+                                .summary(table))
                         .reduce(TableSummary::and)
                         .orElseThrow())
                 .toList();
@@ -77,18 +79,36 @@ final class InMemoryMembers implements AutoCloseable {
     Running reduce(ReductionPlan plan) {
         long id = ++reductions;
         return new Running(
-                id, onEach(member -> reducers.get(member).reduce(id, plan)).thenApply(results -> {
-                    results.forEach(result -> assertEquals(results.get(0), result, "what two members report"));
-                    var rows = IntStream.range(0, results.get(0).atoms().size())
-                            .mapToObj(atom -> survivors(id, atom, plan));
-                    return new Reduced(results.get(0), rows.toList());
-                }));
+                id,
+                onEach(member -> reducers.get(member).reduce(id, plan, temporaryOf(member)))
+                        .thenApply(results -> {
+                            results.forEach(result -> assertEquals(results.get(0), result, "what two members report"));
+                            var rows = IntStream.range(0, results.get(0).atoms().size())
+                                    .mapToObj(atom -> survivors(id, atom, plan));
+                            return new Reduced(results.get(0), rows.toList());
+                        }));
     }
 
     @Override
     public void close() {
         network.close();
         pool.close();
+    }
+
+    /** By member, a layout of the tables in this range. */
+    private List<LocalLayout> build(int from, int to, List<int[]> scanners) {
+        var spec = layout.spec().withTables(layout.spec().tables().subList(from, to));
+        return onEach(member -> {
+                    var scans = new Scans(member, layout.tables().subList(from, to), scanners.subList(from, to));
+                    return new LayoutBuilder(-1 - from, spec, assignment, network.exchanges.get(member), pool, scans)
+                            .build();
+                })
+                .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    private List<LocalLayout> temporaryOf(int member) {
+        return temporary.stream().map(table -> table.get(member)).toList();
     }
 
     private List<Integer> survivors(long id, int atom, ReductionPlan plan) {
@@ -117,9 +137,11 @@ final class InMemoryMembers implements AutoCloseable {
 
     private final class Scans implements LayoutBuilder.Host {
         private final int member;
+        private final List<TestTable> tables;
         private final List<int[]> scanners;
 
-        Scans(int member, List<int[]> scanners) {
+        Scans(int member, List<TestTable> tables, List<int[]> scanners) {
+            this.tables = tables;
             this.member = member;
             this.scanners = scanners;
         }
@@ -133,7 +155,7 @@ final class InMemoryMembers implements AutoCloseable {
 
         @Override
         public void scan(int table, int split, Consumer<ColumnarRows> chunks) {
-            layout.tables().get(table).chunks(split).forEach(chunks);
+            tables.get(table).chunks(split).forEach(chunks);
         }
 
         @Override

@@ -23,6 +23,9 @@ private final case class TableCopies(
   /** The layout's number for one of the table's columns. */
   def columnOf(ordinal: Int): Option[Int] = Some(columns.indexOf(ordinal)).filter(_ >= 0)
 
+  def spec: LayoutSpec.Table =
+    new LayoutSpec.Table(columns.size, keys.size, orderColumn.flatMap(columnOf).getOrElse(-1))
+
   def copyBy(key: TableKey): Option[Int] = Some(keys.indexOf(key)).filter(_ >= 0)
 
   def serves(read: TableRead): Boolean =

@@ -67,9 +67,7 @@ private object LayoutDesigner {
       LaidOutTable(own, scan, samples.flatten.foldLeft(none)(_.and(_)))
     }
     val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster)).max)
-    val specs = copies.map { own =>
-      new LayoutSpec.Table(own.columns.size, own.keys.size, own.orderColumn.flatMap(own.columnOf).getOrElse(-1))
-    }
+    val specs = copies.map(_.spec)
     val spec = new LayoutSpec(shards, java.util.List.copyOf(specs.asJava), heavyKeys(tables, cluster, conf))
     LayoutDefinition(spec, tables, cluster.workingBytes, SessionSettings.of(session))
   }

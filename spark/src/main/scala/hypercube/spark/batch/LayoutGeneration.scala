@@ -14,6 +14,7 @@ import hypercube.core.reduce.{ReductionPlan, ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
 import hypercube.spark.driver.{DriverRuntime, RequestHandler}
 import hypercube.spark.executor._
+import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.hypercube.PeerAddress
 
 /** A layout is gone from the executors, or could not be built there. It can be built again. */
@@ -38,6 +39,7 @@ private final class LayoutGeneration(
 
   private val loss = new AtomicReference[LayoutLostException]
   private val unanswered = ConcurrentHashMap.newKeySet[CompletableFuture[_]]
+  private val accounted = mutable.Set(id)
   private val reductions = new AtomicLong
   private val unreportedCost = new AtomicReference[Option[LayoutCost]](None)
 
@@ -63,20 +65,14 @@ private final class LayoutGeneration(
     watchExecutors()
     addresses = askAll[PeerAddress](_ => LayoutCommand.Listen)
     askAll[Unit](member => LayoutCommand.Open(member, addresses, share(definition.bytes, member)))
-    val scans = definition.tables.map(scansOf)
+    val scans = definition.tables.map(table => scansOf(table.copies, table.scan))
     val built = askAll[BuiltLayout] { member =>
       LayoutCommand.Build(definition.spec, scans.map(_(member)), definition.workingBytes, definition.settings)
     }
-    summaries = built.map(_.tables).transpose.map(_.reduce(_.and(_)))
-    sampled = built.map(_.samples).transpose.zip(definition.tables).map { case (blocks, table) =>
-      TileBlockReader.read(blocks.flatten.map(TileBlock.of(_, 0)).asJava, table.copies.columns.indices.toArray, 0)
-    }
-    for ((table, summary) <- definition.tables.zip(summaries) if summary.rows != table.rows) {
-      throw new IllegalStateException(
-        s"A scan of ${table.copies.table.name} gave ${summary.rows} of ${table.rows} rows")
-    }
-    runtime.setLayoutBytes(id, executors.zip(built.map(_.bytes)).toMap)
-    if (isLost) runtime.setLayoutBytes(id, Map.empty)
+    val described = definition.tables.indices.map(table => describe(definition.tables(table).copies, built, table))
+    summaries = described.map(_._1)
+    sampled = described.map(_._2)
+    account(id, built)
     val seconds = (System.nanoTime - start) / 1e9
     unreportedCost.set(
       Some(LayoutCost(definition.movedRows, built.map(_.networkBytes).sum, built.map(_.bytes).sum, seconds)))
@@ -89,17 +85,44 @@ private final class LayoutGeneration(
   /** Only the first caller gets it. */
   def takeCost(): Option[LayoutCost] = unreportedCost.getAndSet(None)
 
-  /** The reduction's number, and its result to come. */
-  def reduce(plan: ReductionPlan): (Long, CompletableFuture[ReductionResult]) = {
+  /** Lays out one more table, until it is dropped. A failure drops it. Gives its number, and what it is to come. */
+  def add(copies: TableCopies, rows: RDD[ColumnarRows], forecastBytes: Long): (Int, CompletableFuture[AddedTable]) = {
+    val table = runtime.scheduler.newShuffleId()
+    accounted.synchronized(accounted += table)
+    val replies = scansOf(copies, rows).zipWithIndex.map { case (scan, member) =>
+      ask[BuiltLayout](member, LayoutCommand.AddTable(table, copies.spec, scan, share(forecastBytes, member)))
+    }
+    val outcome = CompletableFuture.allOf(replies: _*).thenApply[AddedTable] { _ =>
+      val built = replies.map(_.join())
+      val (summary, sample) = describe(copies, built, 0)
+      account(table, built)
+      AddedTable(table, summary, sample, built.map(_.bytes).sum, built.map(_.networkBytes).sum)
+    }
+    replies.foreach(_.whenComplete((_, failure) => if (failure != null) outcome.completeExceptionally(failure)))
+    outcome.whenComplete((_, failure) => if (failure != null) drop(table))
+    table -> outcome
+  }
+
+  def drop(table: Int): Unit = {
+    if (!isLost) executors.indices.foreach(ask[Unit](_, LayoutCommand.DropTable(table)))
+    forget(table)
+  }
+
+  /**
+   * The reduction's number, and its result to come.
+   *
+   * @param addedTables those that the plan numbers on from the layout's own
+   */
+  def reduce(plan: ReductionPlan, addedTables: Seq[Int] = Nil): (Long, CompletableFuture[ReductionResult]) = {
     val reduction = reductions.incrementAndGet()
-    reduction -> ask[ReductionResult](leaderOf(reduction), LayoutCommand.Reduce(reduction, plan))
+    reduction -> ask[ReductionResult](leaderOf(reduction), LayoutCommand.Reduce(reduction, plan, addedTables))
   }
 
   def release(reduction: Long): Unit =
     if (!isLost) ask[Unit](leaderOf(reduction), LayoutCommand.Release(reduction, "The query has ended"))
 
   def lose(reason: String): Unit = if (loss.compareAndSet(null, new LayoutLostException(reason))) {
-    runtime.setLayoutBytes(id, Map.empty)
+    accounted.synchronized(accounted.toSeq).foreach(forget)
     if (!runtime.context.isStopped)
       executors.foreach(runtime.ask(_, ExecutorCommand.ForLayout(id, LayoutCommand.Close)))
     unanswered.forEach(_.completeExceptionally(loss.get))
@@ -116,6 +139,26 @@ private final class LayoutGeneration(
     case DriverRequest.RelaySurvivors(survivors, shard) =>
       ask[Array[Byte]](assignment.owner(shard), LayoutCommand.Pack(survivors, shard)).asScala
     case other => throw new IllegalArgumentException(s"$other is not for a layout")
+  }
+
+  /** The summary and the sample of one of the tables that the members have built. */
+  private def describe(copies: TableCopies, built: Seq[BuiltLayout], table: Int) = {
+    val summary = built.map(_.tables(table)).reduce(_.and(_))
+    if (summary.rows != copies.table.rows) {
+      throw new IllegalStateException(
+        s"A scan of ${copies.table.name} gave ${summary.rows} of ${copies.table.rows} rows")
+    }
+    val blocks = built.flatMap(_.samples(table)).map(TileBlock.of(_, 0))
+    summary -> TileBlockReader.read(blocks.asJava, copies.columns.indices.toArray, 0)
+  }
+
+  /** Tells the driver of memory that cells cannot have, unless that part has been dropped meanwhile. */
+  private def account(part: Int, built: Seq[BuiltLayout]): Unit = accounted.synchronized {
+    if (accounted(part)) runtime.setLayoutBytes(part, executors.zip(built.map(_.bytes)).toMap)
+  }
+
+  private def forget(part: Int): Unit = accounted.synchronized {
+    if (accounted.remove(part)) runtime.setLayoutBytes(part, Map.empty)
   }
 
   private def leaderOf(reduction: Long): Int = (reduction % executors.size).toInt
@@ -157,18 +200,18 @@ private final class LayoutGeneration(
   }
 
   /** By member. Every one gets as many splits, and as far as that allows, those whose files are on its machine. */
-  private def scansOf(table: LaidOutTable): Seq[TableScan] = {
-    val partitions = table.scan.partitions
+  private def scansOf(copies: TableCopies, scan: RDD[ColumnarRows]): Seq[TableScan] = {
+    val partitions = scan.partitions
     val fair = (partitions.length + executors.size - 1) / executors.size
     val byHost = addresses.indices.groupBy(addresses(_).host)
     val splits = IndexedSeq.fill(executors.size)(mutable.ArrayBuffer.empty[Int])
     val remote = partitions.indices.filterNot { split =>
-      val near = runtime.scheduler.preferredHosts(table.scan, split).flatMap(byHost.getOrElse(_, Nil))
+      val near = runtime.scheduler.preferredHosts(scan, split).flatMap(byHost.getOrElse(_, Nil))
       near.map(splits).minByOption(_.size).filter(_.size < fair).map(_ += split).isDefined
     }
     remote.foreach(splits.minBy(_.size) += _)
-    val rdd = MessageSerializer.write(table.scan)
-    val keys = table.copies.keys.map(_.word(table.copies.columnOf(_).get))
+    val rdd = MessageSerializer.write(scan)
+    val keys = copies.keys.map(_.word(copies.columnOf(_).get))
     splits.map(own => TableScan(rdd, own.map(split => split -> MessageSerializer.write(partitions(split))).toMap, keys))
   }
 }
@@ -176,6 +219,14 @@ private final class LayoutGeneration(
 private object LayoutGeneration {
   private val WatchMillis = 100L
 }
+
+/** A table that has been added to one generation of a layout, with a few of its rows. */
+private final case class AddedTable(
+    id: Int,
+    summary: LocalLayout.TableSummary,
+    sample: ColumnarRows,
+    memoryBytes: Long,
+    networkBytes: Long)
 
 /** What one building of a layout moved and took. */
 private final case class LayoutCost(rows: Long, networkBytes: Long, memoryBytes: Long, seconds: Double)

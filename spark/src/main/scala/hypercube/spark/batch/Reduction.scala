@@ -20,12 +20,17 @@ private final case class ReductionRun(
  * been lost or released. They are the same each time.
  *
  * @param cover a covering query that the plan implies
+ * @param temporary the tables that the plan numbers on from the layout's own
  */
-private final class Reduction(layout: ClusterLayout, plan: ReductionPlan, cover: Option[CoveringQuery]) {
+private final class Reduction(
+    layout: ClusterLayout,
+    plan: ReductionPlan,
+    cover: Option[CoveringQuery],
+    temporary: Seq[TemporaryTable] = Nil) {
   private var current: Option[Attempt] = None
 
   private final class Attempt(generation: CompletableFuture[LayoutGeneration]) {
-    private val hold = layout.use()
+    private val holds = temporary.map(_.use()) :+ layout.use()
     private val released = new CompletableFuture[Unit]
 
     val run: CompletableFuture[ReductionRun] = generation.thenCompose { built =>
@@ -38,12 +43,15 @@ private final class Reduction(layout: ClusterLayout, plan: ReductionPlan, cover:
 
     def isLost: Boolean = run.isDone && run.handle[Boolean](isLost).join()
 
-    def release(): Unit = if (released.complete(())) hold.close()
+    def release(): Unit = if (released.complete(())) holds.foreach(_.close())
 
     private def reduce(built: LayoutGeneration, whole: ReductionPlan, ofCover: Option[ReductionResult]) = {
-      val (id, result) = built.reduce(whole)
-      released.thenRun(() => built.release(id))
-      result.thenApply[ReductionRun](ReductionRun(built, id, _, ofCover))
+      val tables = temporary.map(_.on(built))
+      CompletableFuture.allOf(tables: _*).thenCompose[ReductionRun] { _ =>
+        val (id, result) = built.reduce(whole, tables.map(_.join().id))
+        released.thenRun(() => built.release(id))
+        result.thenApply[ReductionRun](ReductionRun(built, id, _, ofCover))
+      }
     }
 
     private def isLost(ended: ReductionRun, failure: Throwable): Boolean =

@@ -84,13 +84,15 @@ private final class ExecutorLayouts(
         runtime.waitingThreads)
       Future.unit
     case build: LayoutCommand.Build => members(generation).build(build).asScala
+    case add: LayoutCommand.AddTable => members(generation).add(add).asScala
+    case LayoutCommand.DropTable(id) => Future.successful(members(generation).drop(id))
     case reduce: LayoutCommand.Reduce => members(generation).reduce(reduce).asScala
     case release: LayoutCommand.Release => Future.successful(members(generation).announce(release))
     case LayoutCommand.Pack(set, shard) => Future(pack(set, Array(shard)))(runtime.waitingThreads)
     case LayoutCommand.Close => Future.successful(members.remove(generation).foreach(_.close()))
   }
 
-  private def isBroken(member: LayoutMember): Boolean = member.exchange.broken.isDone
+  private def isBroken(member: LayoutMember): Boolean = member.exchange.isBroken
 
   private def cutOff(member: LayoutMember): Seq[String] =
     member.unreachable.toSeq.flatMap(peer => Seq(env.executorId, peer.executor))

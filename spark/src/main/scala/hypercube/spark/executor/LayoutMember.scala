@@ -1,17 +1,16 @@
 package hypercube.spark.executor
 
-import java.util.concurrent.{CancellationException, CompletableFuture}
-import java.util.concurrent.atomic.AtomicLong
+import java.util.concurrent.{CancellationException, CompletableFuture, ConcurrentHashMap}
 import java.util.function.Consumer
 
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.exchange.{PeerExchange, PriorityThreadPool}
-import hypercube.core.layout.{LayoutBuilder, ShardAssignment}
+import hypercube.core.layout.{LayoutBuilder, LocalLayout, ShardAssignment}
 import hypercube.core.reduce.{ReductionResult, SemiJoinReducer}
 import hypercube.core.shuffle.MemoryBudget
 import hypercube.core.tile.ColumnarRows
-import hypercube.spark.codegen.KeyWords
+import hypercube.spark.codegen.{KeyWords, SessionSettings}
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.Partition
 import org.apache.spark.rdd.RDD
@@ -30,14 +29,13 @@ private final class LayoutMember(
     extends PeerExchange.Host {
   val exchange = new PeerExchange(open.self, open.members.size, this)
 
-  private val reservedBytes = new AtomicLong
+  private val reserved = new LayoutReservation(memory, open.reservedBytes)
+  private val added = new ConcurrentHashMap[Int, LayoutMember.AddedTable]().asScala
   private val reducer = new CompletableFuture[SemiJoinReducer]
-  @volatile private var assignment: ShardAssignment = _
+  @volatile private var base: LayoutCommand.Build = _
 
   /** The last member that this one could not reach. */
   @volatile var unreachable: Option[PeerAddress] = None
-
-  reserve(open.reservedBytes)
 
   override def send(peer: Int, message: Array[Byte]): CompletableFuture[_] =
     send(open.members(peer), message).whenComplete { (_, failure) =>
@@ -46,8 +44,12 @@ private final class LayoutMember(
 
   /** A reduction that fails on one member is released on all, since they would wait for that one for ever. */
   override def hear(notice: Array[Byte]): Unit = MessageSerializer.read[LayoutCommand](notice) match {
-    case LayoutCommand.Reduce(id, plan) =>
-      reducer.join().reduce(id, plan).whenComplete { (_, thrown) =>
+    case LayoutCommand.Reduce(id, plan, addedTables) =>
+      val tables = addedTables.flatMap(added.get).flatMap(_.layout)
+      val outcome =
+        if (tables.size == addedTables.size) reducer.join().reduce(id, plan, tables.asJava)
+        else CompletableFuture.failedFuture[ReductionResult](new NoSuchElementException("A table has been dropped"))
+      outcome.whenComplete { (_, thrown) =>
         for (failure <- Option(thrown).map(ExceptionUtils.getRootCause)
           if !failure.isInstanceOf[CancellationException]) {
           announce(LayoutCommand.Release(id, failure.toString))
@@ -58,14 +60,30 @@ private final class LayoutMember(
   }
 
   def build(command: LayoutCommand.Build): CompletableFuture[BuiltLayout] = {
-    assignment = new ShardAssignment(command.spec.shards, open.members.size)
-    val builder = new LayoutBuilder(command.spec, assignment, exchange, pool, new LayoutMember.Scans(command))
-    builder.build().thenApply { layout =>
-      reserve(layout.bytes)
-      reducer.complete(new SemiJoinReducer(layout, command.workingBytes, exchange, pool))
-      val samples = command.tables.indices.map(layout.sample(_, LayoutMember.SampledRows).asScala.toVector)
-      BuiltLayout(command.tables.indices.map(layout.summary), samples, layout.bytes, builder.networkBytes)
+    base = command
+    val scans = new LayoutMember.Scans(command.tables, command.settings)
+    build(new LayoutBuilder(LayoutMember.BaseOperation, command.spec, assignment, exchange, pool, scans), reserved) {
+      layout => reducer.complete(new SemiJoinReducer(layout, command.workingBytes, exchange, pool))
+    }.whenComplete((_, failure) => if (failure != null) exchange.close(failure))
+  }
+
+  /** A failure leaves the layout whole. The other members wait for this one until the table is dropped. */
+  def add(command: LayoutCommand.AddTable): CompletableFuture[BuiltLayout] = {
+    val spec = base.spec.withTables(java.util.List.of(command.table))
+    val scans = new LayoutMember.Scans(Seq(command.scan), base.settings)
+    val builder = new LayoutBuilder(LayoutMember.operationOf(command.id), spec, assignment, exchange, pool, scans)
+    val table = new LayoutMember.AddedTable(builder, new LayoutReservation(memory, command.reservedBytes))
+    added(command.id) = table
+    build(builder, table.reserved)(layout => table.layout = Some(layout))
+  }
+
+  def drop(id: Int): Unit = {
+    val cause = new CancellationException("The table has been dropped")
+    for (table <- added.remove(id)) {
+      table.builder.stop(cause)
+      table.reserved.close()
     }
+    exchange.abandon(LayoutMember.operationOf(id), cause)
   }
 
   def reduce(command: LayoutCommand.Reduce): CompletableFuture[ReductionResult] = {
@@ -87,37 +105,48 @@ private final class LayoutMember(
     val cause = new CancellationException("The layout has been closed")
     exchange.close(cause)
     reducer.completeExceptionally(cause)
-    memory.release(reservedBytes.getAndSet(Long.MinValue).max(0))
+    added.keys.foreach(drop)
+    reserved.close()
   }
 
-  /** Changes what is reserved to this much. */
-  private def reserve(bytes: Long): Unit = {
-    val before = reservedBytes.get
-    if (before < 0 || bytes > before && !memory.tryReserve(bytes - before)) {
-      throw new IllegalStateException(f"There is no memory for $bytes%,d bytes of a layout")
+  private def assignment = new ShardAssignment(base.spec.shards, open.members.size)
+
+  /** The forecast that was reserved gives way to what the tables really take. */
+  private def build(builder: LayoutBuilder, reserved: LayoutReservation)(keep: LocalLayout => Unit) =
+    builder.build().thenApply[BuiltLayout] { layout =>
+      reserved.resize(layout.bytes)
+      keep(layout)
+      val tables = 0 until layout.spec.tables.size
+      val samples = tables.map(layout.sample(_, LayoutMember.SampledRows).asScala.toVector)
+      BuiltLayout(tables.map(layout.summary), samples, layout.bytes, builder.networkBytes)
     }
-    val isOpen = reservedBytes.compareAndSet(before, bytes)
-    memory.release(if (isOpen) (before - bytes).max(0) else (bytes - before).max(0))
-  }
 }
 
 private object LayoutMember {
   private val SampledRows = 4096
 
-  private final class Scans(command: LayoutCommand.Build) extends LayoutBuilder.Host {
-    override def splits(table: Int): Array[Int] = command.tables(table).splits.keys.toArray.sorted
+  private val BaseOperation = -1L
+
+  private def operationOf(addedTable: Int): Long = BaseOperation - 1 - addedTable
+
+  private final class AddedTable(val builder: LayoutBuilder, val reserved: LayoutReservation) {
+    @volatile var layout: Option[LocalLayout] = None
+  }
+
+  private final class Scans(tables: Seq[TableScan], settings: SessionSettings) extends LayoutBuilder.Host {
+    override def splits(table: Int): Array[Int] = tables(table).splits.keys.toArray.sorted
 
     /** As in a task, each split has a copy of the scan to itself. */
-    override def scan(table: Int, split: Int, chunks: Consumer[ColumnarRows]): Unit = command.settings.applyTo {
+    override def scan(table: Int, split: Int, chunks: Consumer[ColumnarRows]): Unit = settings.applyTo {
       DetachedTask.run(split) { task =>
-        val rdd = MessageSerializer.read[RDD[ColumnarRows]](command.tables(table).rdd)
+        val rdd = MessageSerializer.read[RDD[ColumnarRows]](tables(table).rdd)
         rdd
-          .iterator(MessageSerializer.read[Partition](command.tables(table).splits(split)), task)
+          .iterator(MessageSerializer.read[Partition](tables(table).splits(split)), task)
           .foreach(chunks.accept)
       }
     }
 
     override def keys(table: Int, copy: Int, rows: ColumnarRows): Array[Long] =
-      command.settings.applyTo(KeyWords.of(command.tables(table).keys(copy), rows))
+      settings.applyTo(KeyWords.of(tables(table).keys(copy), rows))
   }
 }

@@ -21,8 +21,19 @@ object LayoutCommand {
   final case class Build(spec: LayoutSpec, tables: Seq[TableScan], workingBytes: Long, settings: SessionSettings)
       extends LayoutCommand
 
-  /** Goes to one member, which tells the others. Answered with the reduction's result. */
-  final case class Reduce(id: Long, plan: ReductionPlan) extends LayoutCommand
+  /** Goes to every member, and lays out one more table for a query. Answered with a [[BuiltLayout]] of that alone. */
+  final case class AddTable(id: Int, table: LayoutSpec.Table, scan: TableScan, reservedBytes: Long)
+      extends LayoutCommand
+
+  /** Goes to every member. It also stops a table that is still being laid out. */
+  final case class DropTable(id: Int) extends LayoutCommand
+
+  /**
+   * Goes to one member, which tells the others. Answered with the reduction's result.
+   *
+   * @param addedTables those that the plan numbers on from the layout's own
+   */
+  final case class Reduce(id: Long, plan: ReductionPlan, addedTables: Seq[Int]) extends LayoutCommand
 
   /** Goes to the member that was told to reduce, which tells the others. */
   final case class Release(id: Long, reason: String) extends LayoutCommand
