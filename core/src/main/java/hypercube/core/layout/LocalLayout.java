@@ -1,5 +1,6 @@
 package hypercube.core.layout;
 
+import hypercube.core.query.Formula;
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.RowSets;
 import hypercube.core.tile.TileBlockWriter;
@@ -30,6 +31,10 @@ public final class LocalLayout {
             var extremes = Stream.of(rows.columns())
                     .map(column -> PackedColumn.of(column, all).extremes());
             return new TableSummary(rows.size(), extremes.toList());
+        }
+
+        public Formula.Extent extent(Formula formula) {
+            return formula.extent(read -> extremes.get(read.column()).extent(read.floating()));
         }
 
         public TableSummary and(TableSummary other) {

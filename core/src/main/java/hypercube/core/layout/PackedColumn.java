@@ -83,7 +83,7 @@ public final class PackedColumn {
                 magnitude = Math.max(magnitude, words[row] & Long.MAX_VALUE);
             }
         }
-        this.extremes = new ColumnExtremes(min, magnitude);
+        this.extremes = new ColumnExtremes(min, max, magnitude);
         this.least = min;
         this.width = min > max ? 0 : (Long.SIZE - Long.numberOfLeadingZeros(max - min) + 7) / 8;
         this.widthMask = width == Long.BYTES ? -1L : (1L << 8 * width) - 1;
@@ -125,8 +125,8 @@ public final class PackedColumn {
         }
     }
 
-    /** The numbers that the rows stand for, as {@link hypercube.core.query.Measure#value} gives them. */
-    public void values(int[] rows, int count, boolean floating, double[] values) {
+    /** The numbers that the rows stand for, with NaN for a null. Returns whether the column has any nulls. */
+    public boolean values(int[] rows, int count, boolean floating, double[] values) {
         if (floating) {
             for (int i = 0; i < count; i++) {
                 values[i] = Double.longBitsToDouble(word(rows[i]));
@@ -136,6 +136,10 @@ public final class PackedColumn {
                 values[i] = word(rows[i]);
             }
         }
+        for (int i = 0; i < count && nulls != null; i++) {
+            values[i] = isNull(rows[i]) ? Double.NaN : values[i];
+        }
+        return nulls != null;
     }
 
     /** The result shares this column's heap, so it is no larger than its words. */

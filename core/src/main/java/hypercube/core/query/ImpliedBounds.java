@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What bounds imply through chains: from t3 <= t2 and t2 <= t1 + 7, that t3 <= t1 + 7. */
@@ -19,9 +20,14 @@ public final class ImpliedBounds {
 
     /** The stated bounds, and for each pair of measures the best that a chain of them gives. */
     public static List<InequalityBound> closure(List<InequalityBound> stated) {
+        return closure(stated, measure -> true);
+    }
+
+    /** The same, of such chains as have only the accepted measures between their ends. */
+    public static List<InequalityBound> closure(List<InequalityBound> stated, Predicate<Measure> mayBeInside) {
         Map<List<Measure>, InequalityBound> best = new LinkedHashMap<>();
         stated.forEach(bound -> offer(best, bound));
-        for (Measure middle : measures(stated)) {
+        for (Measure middle : measures(stated).stream().filter(mayBeInside).toList()) {
             var into = best.values().stream()
                     .filter(bound -> bound.high().equals(middle))
                     .toList();

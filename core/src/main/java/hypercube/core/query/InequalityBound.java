@@ -5,7 +5,8 @@ import java.io.Serializable;
 /**
  * In every output tuple, {@code low <= factor * high + offset + slack * |factor * high|}.
  *
- * <p>The factor is positive. The slack is tiny, and covers rounding: the query's own and ours.
+ * <p>The factor is positive. The slack covers rounding, the query's own and ours, and the difference between the
+ * factors in the branches of an OR.
  */
 public record InequalityBound(Measure low, Measure high, double factor, double offset, double slack)
         implements Serializable {
@@ -54,7 +55,7 @@ public record InequalityBound(Measure low, Measure high, double factor, double o
 
     /** Whether arithmetic on this bound stays finite, and its inverse holds. */
     public boolean isSound() {
-        return factor > 1e-60 && factor < 1e60 && Math.abs(offset) < 1e100 && slack < 0.1;
+        return factor > 1e-60 && factor < 1e60 && Math.abs(offset) < 1e100 && slack < 0.25;
     }
 
     public long atoms() {

@@ -9,81 +9,34 @@ import java.util.List;
 
 /**
  * Keeps the rows of a target that have a partner in a source: a row with the same key that meets the bounds between the
- * two atoms. It works on a batch of keys, one column at a time.
- *
- * <p>Each key's rows are sorted by the table's order column. Where a bound is on that column, only a window of the
- * source's rows is searched, and the window slides along.
+ * two atoms. It works on a batch of keys, one measure at a time, and searches only each row's {@link PartnerWindow}.
  */
 final class BandSemiJoin {
     /** A row whose search has gone on for longer is kept. */
     private static final int MOST_TRIES = 256;
 
-    /** What one of the target's measures allows one of the source's to be. Either bound may be null. */
-    private static final class Band {
-        final Measure own;
-        final Measure partner;
-        InequalityBound floor;
-        InequalityBound ceiling;
-
-        /** By the target's rows. */
-        double[] low = new double[0];
-
-        double[] high = new double[0];
-
-        /** By the source's rows. */
-        double[] values = new double[0];
-
-        Band(Measure own, Measure partner) {
-            this.own = own;
-            this.partner = partner;
-        }
-
-        void load(CandidateRows target, CandidateRows source) {
-            if (low.length < target.count) {
-                low = new double[target.rows.length];
-                high = new double[target.rows.length];
-            }
-            values = values.length < source.count ? new double[source.rows.length] : values;
-            source.shard.column(partner.column()).values(source.rows, source.count, partner.floating(), values);
-            target.shard.column(own.column()).values(target.rows, target.count, own.floating(), high);
-            if (floor == null) {
-                Arrays.fill(low, 0, target.count, Double.NEGATIVE_INFINITY);
-            } else {
-                floor.floors(high, target.count, low);
-            }
-            if (ceiling == null) {
-                Arrays.fill(high, 0, target.count, Double.POSITIVE_INFINITY);
-            } else {
-                ceiling.ceilings(high, target.count, high);
-            }
-        }
-    }
-
-    private final Band[] bands;
-    private final boolean isWindowed;
+    private final MeasureBand[] bands;
     private final boolean carriesMasks;
+    private final FormulaEvaluator evaluator = new FormulaEvaluator();
+    private final PartnerWindow window = new PartnerWindow();
+
+    /** How many of the bands every row of a window meets: the first, or none. */
+    private int impliedBands;
+
     private long[] kept = new long[0];
     private long[] suffixMasks = new long[0];
 
-    /** The order columns are those of the two atoms' tables. */
-    BandSemiJoin(
-            List<InequalityBound> bounds,
-            int target,
-            int targetOrder,
-            int source,
-            int sourceOrder,
-            boolean carriesMasks) {
-        List<Band> all = new ArrayList<>();
+    /** @param sourceOrder the column by which the source's rows of each key are sorted */
+    BandSemiJoin(List<InequalityBound> bounds, int target, int source, int sourceOrder, boolean carriesMasks) {
+        List<MeasureBand> all = new ArrayList<>();
         for (InequalityBound bound : bounds) {
             if (bound.low().atom() == target && bound.high().atom() == source) {
-                vacant(all, bound.low(), bound.high(), true).floor = bound;
+                vacant(all, bound.low(), bound.high(), true, sourceOrder).floor = bound;
             } else if (bound.high().atom() == target && bound.low().atom() == source) {
-                vacant(all, bound.high(), bound.low(), false).ceiling = bound;
+                vacant(all, bound.high(), bound.low(), false, sourceOrder).ceiling = bound;
             }
         }
-        all.sort(Comparator.comparing(band -> !isSorted(band, targetOrder, sourceOrder)));
-        this.bands = all.toArray(Band[]::new);
-        this.isWindowed = bands.length > 0 && isSorted(bands[0], targetOrder, sourceOrder);
+        this.bands = all.toArray(MeasureBand[]::new);
         this.carriesMasks = carriesMasks;
     }
 
@@ -94,8 +47,12 @@ final class BandSemiJoin {
         } else {
             System.arraycopy(target.masks, 0, kept, 0, target.count);
         }
-        for (Band band : bands) {
-            band.load(target, source);
+        if (bands.length > 0) {
+            for (MeasureBand band : bands) {
+                band.load(target, source, keyCount, evaluator, kept);
+            }
+            Arrays.sort(bands, Comparator.comparingDouble(MeasureBand::disorder));
+            impliedBands = window.load(bands, source, keyCount) ? 1 : 0;
         }
         long[] partnerMasks = carriesMasks ? source.masks : null;
         if (partnerMasks != null && suffixMasks.length < source.count) {
@@ -106,8 +63,13 @@ final class BandSemiJoin {
             int last = source.ends[key];
             if (first == last) {
                 Arrays.fill(kept, from, to, 0);
-            } else if (partnerMasks != null) {
+            } else if (partnerMasks != null && bands.length > 0) {
                 narrowMasks(from, to, first, last, partnerMasks);
+            } else if (partnerMasks != null) {
+                long union = union(partnerMasks, first, last);
+                for (int row = from; row < to; row++) {
+                    kept[row] &= union;
+                }
             } else if (bands.length > 0) {
                 findPartners(from, to, first, last);
             }
@@ -117,97 +79,95 @@ final class BandSemiJoin {
 
     /** For the target's rows {@code from..to} and the source's {@code first..last}, which have one key. */
     private void findPartners(int from, int to, int first, int last) {
-        Band window = bands[0];
-        double[] times = window.values;
-        int others = isWindowed ? 1 : 0;
-        for (int row = from; row < to; row++) {
-            double high = isWindowed ? window.high[row] : Double.POSITIVE_INFINITY;
-            first = isWindowed ? skipBelow(times, first, last, window.low[row]) : first;
-            int partner = first;
-            int giveUp = Math.min(last, first + MOST_TRIES);
-            while (partner < giveUp && times[partner] <= high && !meets(others, row, partner)) {
-                partner++;
-            }
-            if (partner == last || times[partner] > high) {
-                kept[row] = 0;
+        for (int row = from, start = first; row < to; row++) {
+            if (kept[row] != 0) {
+                int partner = start = window.start(row, first, last, start);
+                int giveUp = Math.min(last, start + MOST_TRIES);
+                while (partner < giveUp && !window.endsBefore(row, partner) && !meets(row, partner)) {
+                    partner++;
+                }
+                if (partner == last || window.endsBefore(row, partner)) {
+                    kept[row] = 0;
+                }
             }
         }
     }
 
     /**
      * The union of the masks in a sliding window takes constant time for each row: it is the union of a suffix of the
-     * older rows, whose unions were all computed at once, and of the rows that have entered since.
+     * older rows, whose unions were all computed at once, and of the rows that have entered since. That window only
+     * moves forward, so a row whose own starts earlier has the rows in between added.
      */
     private void narrowMasks(int from, int to, int first, int last, long[] partnerMasks) {
-        int end = first;
+        int start = first;
+        int oldest = first;
         int middle = first;
+        int end = first;
         long entered = 0;
         for (int row = from; row < to; row++) {
-            if (isWindowed) {
-                first = skipBelow(bands[0].values, first, last, bands[0].low[row]);
-                end = Math.max(first, end);
+            if (kept[row] == 0) {
+                continue;
             }
-            for (; end < last && (!isWindowed || bands[0].values[end] <= bands[0].high[row]); end++) {
+            start = window.start(row, first, last, start);
+            oldest = Math.max(oldest, start);
+            for (end = Math.max(oldest, end); end < last && !window.endsBefore(row, end); end++) {
                 entered |= partnerMasks[end];
             }
-            if (first > middle) {
+            if (oldest > middle) {
                 long union = 0;
-                for (int partner = end - 1; partner >= first; partner--) {
+                for (int partner = end - 1; partner >= oldest; partner--) {
                     suffixMasks[partner] = union |= partnerMasks[partner];
                 }
                 middle = end;
                 entered = 0;
             }
-            long wanted = kept[row] & (first < middle ? suffixMasks[first] | entered : entered);
-            boolean isDecided = wanted == 0 || bands.length == (isWindowed ? 1 : 0);
-            kept[row] = isDecided ? wanted : wanted & ~unsupported(row, first, end, partnerMasks, wanted);
+            long earlier = oldest - start > MOST_TRIES ? -1 : union(partnerMasks, start, oldest);
+            long wanted = kept[row] & (earlier | (oldest < middle ? suffixMasks[oldest] | entered : entered));
+            boolean isDecided = wanted == 0 || bands.length == impliedBands && !window.endsBefore(row, end - 1);
+            kept[row] = isDecided ? wanted : wanted & ~unsupported(row, start, end, partnerMasks, wanted);
         }
     }
 
-    /** The wanted bits that no partner in the window has, once the other bands are applied too. */
-    private long unsupported(int row, int first, int end, long[] partnerMasks, long wanted) {
-        int others = isWindowed ? 1 : 0;
-        for (int partner = first; partner < end && wanted != 0; partner++) {
-            if (partner - first == MOST_TRIES) {
+    /** The wanted bits that no partner has, once all the bands are applied. */
+    private long unsupported(int row, int start, int end, long[] partnerMasks, long wanted) {
+        for (int partner = start; partner < end && wanted != 0 && !window.endsBefore(row, partner); partner++) {
+            if (partner - start == MOST_TRIES) {
                 return 0;
-            } else if ((partnerMasks[partner] & wanted) != 0 && meets(others, row, partner)) {
+            } else if ((partnerMasks[partner] & wanted) != 0 && meets(row, partner)) {
                 wanted &= ~partnerMasks[partner];
             }
         }
         return wanted;
     }
 
-    private boolean meets(int firstBand, int row, int partner) {
-        for (int index = firstBand; index < bands.length; index++) {
-            Band band = bands[index];
-            double value = band.values[partner];
-            if (value < band.low[row] | value > band.high[row]) {
+    /** For a partner in the row's window. The bands that made the window are the least likely to fail, and come last. */
+    private boolean meets(int row, int partner) {
+        for (int index = bands.length - 1; index >= impliedBands; index--) {
+            if (!bands[index].allows(row, partner)) {
                 return false;
             }
         }
         return true;
     }
 
-    private static int skipBelow(double[] sorted, int from, int to, double low) {
-        while (from < to && sorted[from] < low) {
-            from++;
+    private static long union(long[] masks, int from, int to) {
+        long union = 0;
+        for (int row = from; row < to; row++) {
+            union |= masks[row];
         }
-        return from;
-    }
-
-    private static boolean isSorted(Band band, int targetOrder, int sourceOrder) {
-        return band.own.column() == targetOrder && band.partner.column() == sourceOrder;
+        return union;
     }
 
     /** A band between these measures that still lacks its floor, or its ceiling. */
-    private static Band vacant(List<Band> bands, Measure own, Measure partner, boolean forFloor) {
-        for (Band band : bands) {
-            boolean isSame = band.own.column() == own.column() && band.partner.column() == partner.column();
+    private static MeasureBand vacant(
+            List<MeasureBand> bands, Measure own, Measure partner, boolean forFloor, int sourceOrder) {
+        for (MeasureBand band : bands) {
+            boolean isSame = band.own.equals(own.formula()) && band.partner.equals(partner.formula());
             if (isSame && (forFloor ? band.floor : band.ceiling) == null) {
                 return band;
             }
         }
-        bands.add(new Band(own, partner));
+        bands.add(new MeasureBand(own.formula(), partner.formula(), sourceOrder));
         return bands.get(bands.size() - 1);
     }
 }

@@ -1,6 +1,7 @@
 package hypercube.core.reduce;
 
 import hypercube.core.layout.LocalLayout.TableSummary;
+import hypercube.core.query.Formula;
 import hypercube.core.query.InequalityBound;
 import hypercube.core.query.Measure;
 import hypercube.core.reduce.ReductionPlan.Relation;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A reduction that similar queries can all start from, since each of them implies every one of its links, filters and
@@ -114,7 +116,7 @@ public final class CoveringQuery {
     }
 
     private static Measure renumbered(Measure measure, int[] numbers) {
-        return new Measure("", numbers[measure.atom()], measure.column(), measure.floating(), measure.divisor());
+        return measure.of(numbers[measure.atom()]);
     }
 
     static Form formOf(ReductionPlan core) {
@@ -132,12 +134,12 @@ public final class CoveringQuery {
         return new Form(core.atoms().get(0).table(), core.atoms().size(), core.links(), limits, bounds);
     }
 
+    /** The bound's two atoms, as negative numbers, each followed by the columns that its measure reads. */
     private static List<Integer> columnsOf(InequalityBound bound) {
-        return List.of(
-                bound.low().atom(),
-                bound.low().column(),
-                bound.high().atom(),
-                bound.high().column());
+        return Stream.of(bound.low(), bound.high())
+                .flatMap(measure -> Stream.concat(
+                        Stream.of(~measure.atom()), measure.formula().reads().map(Formula.Read::column)))
+                .toList();
     }
 
     private static Relation loosest(Relation one, Relation other) {
@@ -180,8 +182,10 @@ public final class CoveringQuery {
     /** A greater factor is looser only where it multiplies no negative number. */
     private boolean implies(InequalityBound own, InequalityBound loose) {
         boolean mayBeNegative =
-                tables.get(form.table()).extremes().get(loose.high().column()).hasNegatives();
+                tables.get(form.table()).extent(loose.high().formula()).least() < 0;
         return columnsOf(own).equals(columnsOf(loose))
+                && own.low().formula().equals(loose.low().formula())
+                && own.high().formula().equals(loose.high().formula())
                 && (mayBeNegative ? own.factor() == loose.factor() : own.factor() <= loose.factor())
                 && own.offset() <= loose.offset()
                 && own.slack() <= loose.slack();

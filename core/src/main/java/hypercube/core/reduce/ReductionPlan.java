@@ -12,7 +12,7 @@ import java.util.function.ToDoubleFunction;
  *
  * <p>Links join the atoms into components, and lookups lead from one component to another, never in a circle.
  *
- * @param bounds between two atoms, on columns that the atoms' ranges keep from being null
+ * @param bounds between two atoms
  * @param cover a reduction whose survivors include all the rows that this one needs, or null
  */
 public record ReductionPlan(

@@ -192,8 +192,7 @@ final class ShardReduction {
     private BandSemiJoin prepare(SemiJoin semiJoin, List<AtomCopy> atoms) {
         int target = atoms.get(semiJoin.target()).atom();
         int source = atoms.get(semiJoin.source()).atom();
-        return new BandSemiJoin(
-                plan.bounds(), target, orderColumn(target), source, orderColumn(source), semiJoin.carriesMasks());
+        return new BandSemiJoin(plan.bounds(), target, source, orderColumn(source), semiJoin.carriesMasks());
     }
 
     private static void collect(CandidateRows[] candidates, LiveRows.Builder[] results) {

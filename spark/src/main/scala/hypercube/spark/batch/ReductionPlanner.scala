@@ -104,7 +104,8 @@ private final class ReductionPlanner(
 
   /** Bounds on doubles and on divisors hold only for some values. */
   private def holdsFor(measure: Measure): Boolean = !measure.mayBeOutOfRange || inLayout(measure).exists { placed =>
-    tables(indexOf(reads(placed.atom))).extremes.get(placed.column).admitsBoundsOn(measure)
+    val extent = tables(indexOf(reads(placed.atom))).extent(placed.formula)
+    extent.magnitude < Measure.TAME && (!measure.divisor || extent.least > 0)
   }
 
   private def equalTo(measure: Measure): Seq[Measure] = {

@@ -152,6 +152,7 @@ object FlattenedJoins extends PredicateHelper {
   def cannotFail(expression: Expression): Boolean = !expression.exists {
     case _: Attribute | _: Literal | _: BinaryComparison | _: And | _: Or | _: Not | _: IsNull | _: IsNotNull => false
     case _: BoundReference | _: Alias | _: In | _: InSet | _: StringPredicate | _: GetDateField => false
+    case _: Coalesce | _: Least | _: Greatest => false
     case cast: Cast => !Cast.canUpCast(cast.child.dataType, cast.dataType) || cast.child.dataType == DateType
     case _ => true
   }

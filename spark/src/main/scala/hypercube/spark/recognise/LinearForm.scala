@@ -2,20 +2,22 @@ package hypercube.spark.recognise
 
 import java.time.ZoneId
 
+import hypercube.core.query.Measure
 import hypercube.spark.codegen.WordTypes
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.CalendarInterval
 
-/** A coefficient on a column's word, give or take `error` times the word's size. */
-private final case class LinearTerm(coefficient: Double, error: Double)
+/** A coefficient on a term's word, give or take `error` times the word's size. */
+private[spark] final case class LinearTerm(coefficient: Double, error: Double)
 
 /**
- * A sum of multiples of columns, and how far Spark's value of the expression can be from it through rounding, time
- * zones and the lengths of months. Whatever can wrap around has no such form.
+ * A sum of multiples of terms, and how far Spark's value of the expression can be from it through rounding, time zones
+ * and the lengths of months. A term is a column, or a [[Selection]] among such sums. The expression is null if a term
+ * is. Whatever can wrap around has no such form.
  */
-private final case class LinearForm(terms: Map[Attribute, LinearTerm], constant: Double, error: Double) {
+private[spark] final case class LinearForm(terms: Map[Expression, LinearTerm], constant: Double, error: Double) {
   def +(other: LinearForm): LinearForm = {
     val sums = (terms.toSeq ++ other.terms).groupMapReduce(_._1)(_._2) { (left, right) =>
       LinearTerm(left.coefficient + right.coefficient, left.error + right.error)
@@ -40,6 +42,9 @@ private final case class LinearForm(terms: Map[Attribute, LinearTerm], constant:
   /** Allows for the rounding of a few operations on the form itself. */
   def rounded: LinearForm = blurred(LinearForm.Rounding, 1e-300)
 
+  /** The form of the word of a value of this type, given that of the value. */
+  def inWords(dataType: DataType): LinearForm = (this * (1 / LinearForm.unit(dataType))).rounded
+
   private def roundedTo(dataType: DataType): LinearForm = dataType match {
     case FloatType => blurred(2e-7, 1e-37)
     case decimal: DecimalType => blurred(LinearForm.Rounding, math.pow(10, -decimal.scale.toDouble))
@@ -47,16 +52,36 @@ private final case class LinearForm(terms: Map[Attribute, LinearTerm], constant:
   }
 
   /** Small enough that no value that bounds apply to makes even a float overflow. */
-  private def isModest: Boolean =
-    constant.abs < 1e19 && terms.values.forall(term => term.coefficient.abs + term.error < 1e15)
+  private def isModest: Boolean = constant.abs < Measure.TAME && terms.forall { case (term, weight) =>
+    val largest = term.dataType match {
+      case decimal: DecimalType => math.pow(10, decimal.precision.toDouble).max(Measure.TAME)
+      case _ => Measure.TAME
+    }
+    (weight.coefficient.abs + weight.error) * largest < 1e34
+  }
 }
 
-private object LinearForm {
+private[spark] object LinearForm {
   private val Rounding = 2e-15
   private val Day = 86400e6
   private val MonthDays = 30.436875
 
   def number(value: Double): LinearForm = LinearForm(Map.empty, value, 0).blurred(Rounding, 0)
+
+  /** The word of a term. */
+  def term(term: Expression): LinearForm = LinearForm(Map(term -> LinearTerm(1, 0)), 0, 0)
+
+  def isTerm(expression: Expression): Boolean = expression match {
+    case _: Attribute | _: BoundReference => WordTypes.hold(expression.dataType) && expression.dataType != BooleanType
+    case Selection(options) => options.size > 1 && expression.deterministic && options.forall(form(_).isDefined)
+    case _ => false
+  }
+
+  /** Whether the cast gives every value the word that it had. */
+  def keepsWords(cast: Cast): Boolean = (cast.child.dataType, cast.dataType) match {
+    case (from: DecimalType, to: DecimalType) => to.scale == from.scale && to.precision >= from.precision
+    case (from, to) => WordTypes.areIntegers(from) && WordTypes.areIntegers(to) && Cast.canUpCast(from, to)
+  }
 
   def of(expression: Expression): Option[LinearForm] =
     form(expression).map(_.roundedTo(expression.dataType)).filter(_.isModest)
@@ -67,9 +92,8 @@ private object LinearForm {
   }
 
   private def form(expression: Expression): Option[LinearForm] = expression match {
-    case column: Attribute if WordTypes.hold(column.dataType) && column.dataType != BooleanType =>
-      val unit = PartialFunction.condOpt(column.dataType) { case decimal: DecimalType => decimal.scale }
-      Some(LinearForm(Map(column -> LinearTerm(math.pow(10, -unit.getOrElse(0).toDouble), 0)), 0, 0))
+    case _ if isTerm(expression) => Some(term(expression) * unit(expression.dataType))
+    case Selection(Seq(only)) => form(only)
     case literal: Literal => constant(literal).map(number)
     case Rounded(partial) => form(partial)
     case cast: Cast => of(cast.child).flatMap(converted(cast, _))
@@ -93,6 +117,12 @@ private object LinearForm {
         if time.dataType == TimestampType || isTime(time.dataType) && zone.exists(isUtc) =>
       of(time).map(seconds)
     case _ => None
+  }
+
+  /** The value of a word of 1. */
+  private def unit(dataType: DataType): Double = dataType match {
+    case decimal: DecimalType => math.pow(10, -decimal.scale.toDouble)
+    case _ => 1
   }
 
   private def arithmetic(operation: BinaryArithmetic): Option[LinearForm] = operation match {

@@ -29,17 +29,13 @@ final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribu
   private val others = spanning.filterNot(equations.map(_.condition).contains)
   private val confirmations = variables.filterNot(_.isExact).flatMap(_.equations).map(_.condition)
   private val conditions = spanning.filter((others ++ confirmations).contains)
-  private val inequalities = others.map(condition => condition -> Inequality.of(condition).filter(spansAtoms)).toMap
-  private val implied = others.flatMap(inequalities) ++ joins.alternatives.flatMap(Inequality.ofAny).filter(spansAtoms)
+  private val boundsOf = others.map(condition => condition -> boundsIn(condition)).toMap
+  private val implied = others.flatMap(boundsOf) ++ joins.alternatives.map(_.reduce(Or)).flatMap(boundsIn)
+  private val sides = implied.flatMap(bound => Seq(bound.low, bound.high))
   private val names = atomNames
 
   private def read(): MultiJoin = {
-    val bounds = implied
-      .map { inequality =>
-        val (low, high) = inequality.columns.get
-        inequality.bound(measure(low), measure(high))
-      }
-      .filter(_.isSound)
+    val bounds = implied.map(bound => bound.between(measure(bound.low), measure(bound.high)))
     filter()
     derive(bounds)
 
@@ -65,7 +61,7 @@ final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribu
   /** Each atom's own filters, and last that its keys and measures are not null. */
   private def filter(): Unit = {
     val present = equations.filter(_.rejectsNulls).flatMap(_.operands.map(_.value)) ++
-      implied.flatMap(_.excess.terms.keys)
+      sides.map(valueOf)
     val conditions = (local ++ present.map(IsNotNull)).groupBy(atomsOf(_).headOption.getOrElse(0))
     for (atom <- atoms) {
       source(atom).filter(atom, inputs(atom).filters ++ conditions.getOrElse(atom, Nil).map(inputs(atom).overBase))
@@ -77,9 +73,7 @@ final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribu
     val certain = bounds.filterNot(bound => bound.low.mayBeOutOfRange || bound.high.mayBeOutOfRange).asJava
     val stated = ImpliedBounds.measures(certain).asScala.map(m => m -> source(m.atom).limits(m.atom, m.column)).toMap
     val carried = ImpliedBounds.closure(certain).asScala.toSeq.flatMap { bound =>
-      val (least, most) = (stated(bound.low).low, stated(bound.high).high)
-      Option.when(most < Long.MaxValue)(bound.low -> ValueRange.atMost(bound.ceiling(most.toDouble))) ++
-        Option.when(least > Long.MinValue)(bound.high -> ValueRange.atLeast(bound.floor(least.toDouble)))
+      Seq(bound.low, bound.high).zip(ValueBounds.carriedBy(bound, stated(bound.low), stated(bound.high)))
     }
     for ((measure, limits) <- carried.groupMapReduce(_._1)(_._2)(_.and(_))
       if stated(measure).and(limits) != stated(measure)) {
@@ -103,18 +97,31 @@ final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribu
     new Atom.Key(index, key)
   }
 
-  /** Hashes and bounds leave little for their own conditions to reject, so those wait for a finished tuple. */
-  private def schedule(condition: Expression): JoinQuery.Condition =
-    new JoinQuery.Condition(atomsOf(condition).map(1L << _).sum, inequalities.get(condition).forall(_.nonEmpty))
+  /** Hashes and a comparison's bounds leave little for their own conditions to reject, so those wait for a finished tuple. */
+  private def schedule(condition: Expression): JoinQuery.Condition = new JoinQuery.Condition(
+    atomsOf(condition).map(1L << _).sum,
+    boundsOf.get(condition).forall(_.nonEmpty && !condition.isInstanceOf[Or]))
 
-  private def spansAtoms(inequality: Inequality): Boolean =
-    inequality.columns.exists { case (low, high) => atomOf(low.exprId) != atomOf(high.exprId) }
+  /** Those whose sides a scan can compute and ship as columns, whatever the conditions that guard them. */
+  private def boundsIn(condition: Expression): Seq[ValueBound] =
+    ValueBounds.stated(condition, field => atomOf(field.exprId)).filter { bound =>
+      atomsOf(bound.low) != atomsOf(bound.high) &&
+      Seq(bound.low, bound.high)
+        .map(valueOf)
+        .forall(value => WordTypes.hold(value.dataType) && FlattenedJoins.cannotFail(value))
+    }
 
-  private def measure(field: Attribute): Measure = {
-    val atom = atomOf(field.exprId)
+  private def valueOf(side: Expression): Expression = side match {
+    case Divisor(term) => term
+    case _ => side
+  }
+
+  private def measure(side: Expression): Measure = {
+    val (atom, field) = (atomsOf(side).head, valueOf(side))
     val value = inputs(atom).overBase(field)
-    val divisor = implied.flatMap(_.divisor).exists { other =>
-      atomOf(other.exprId) == atom && PlanEquivalence.holds(inputs(atom).overBase(other), value)
+    val divisor = sides.exists {
+      case Divisor(other) => atomsOf(other)(atom) && PlanEquivalence.holds(inputs(atom).overBase(other), value)
+      case _ => false
     }
     new Measure(
       s"${names(atom)}.${toPrettySQL(value)}",

@@ -31,7 +31,7 @@ private final class SourceBuilder(val base: LogicalPlan) {
 
   /** What the atom's own filters say of a column, loosely. */
   def limits(atom: Int, column: Int): ValueRange = columns(column).value match {
-    case scanned: Attribute => merged(implied(filters(atom))).getOrElse(scanned.exprId, ValueRange.Any)
+    case scanned: Attribute => ColumnRanges.of(filters(atom))(scanned)
     case _ => ValueRange.Any
   }
 
@@ -48,15 +48,14 @@ private final class SourceBuilder(val base: LogicalPlan) {
       BoundReference(ordinal(column.exprId), column.dataType, nullable = true)
     }
     def ranges(limits: Seq[(Attribute, ValueRange)]) =
-      merged(limits)
-        .map { case (id, ValueRange(low, high)) => new RangeFilter(ordinal(id), low, high) }
-        .toSeq
+      ColumnRanges
+        .merged(limits)
+        .map { case (column, ValueRange(low, high)) => new RangeFilter(ordinal(column.exprId), low, high) }
         .sortBy(_.column)
 
     val byAtom = filters.toMap.transform { (atom, conditions) =>
-      val residual = conditions.filter(ValueRange.equalTo(_).isEmpty)
-      val stated = ranges(conditions.flatMap(ValueRange.equalTo) ++ implied(residual))
-      AtomFilters(stated, residual.reduceOption(And).map(bind), ranges(derived(atom)))
+      val ColumnRanges(stated, residual) = ColumnRanges.of(conditions)
+      AtomFilters(ranges(stated), residual.reduceOption(And).map(bind), ranges(derived(atom)))
     }
     val made = columns.map(column => column.copy(value = bind(column.value))).toSeq
     JoinSource(base, scanned, hint, SourceSelection(atoms, byAtom, made))
@@ -87,10 +86,4 @@ private final class SourceBuilder(val base: LogicalPlan) {
       each.map(_._2).reduce(_.zip(_).takeWhile { case (one, other) => PlanEquivalence.holds(one, other) }.map(_._1))
     (any ++ common).reduceOption(And)
   }
-
-  private def implied(conditions: Seq[Expression]): Seq[(Attribute, ValueRange)] =
-    conditions.flatMap(condition => ValueRange.equalTo(condition) ++ Inequality.of(condition).flatMap(_.limits))
-
-  private def merged(limits: Seq[(Attribute, ValueRange)]): Map[ExprId, ValueRange] =
-    limits.groupMapReduce(_._1.exprId)(_._2)(_.and(_))
 }

@@ -4,11 +4,11 @@ import hypercube.spark.codegen.WordTypes
 import org.apache.spark.sql.catalyst.expressions._
 
 /** The least and the greatest word that a column may have. */
-private final case class ValueRange(low: Long, high: Long) {
+private[spark] final case class ValueRange(low: Long, high: Long) {
   def and(other: ValueRange): ValueRange = ValueRange(math.max(low, other.low), math.min(high, other.high))
 }
 
-private object ValueRange {
+private[spark] object ValueRange {
   val Any: ValueRange = ValueRange(Long.MinValue, Long.MaxValue)
 
   def atMost(value: Double): ValueRange = Any.copy(high = math.ceil(Math.nextUp(value)).toLong)

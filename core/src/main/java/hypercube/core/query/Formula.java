@@ -1,0 +1,81 @@
+package hypercube.core.query;
+
+import java.io.Serializable;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** How a measure is computed from the words of one row, in doubles. */
+public sealed interface Formula extends Serializable {
+
+    /** The least and the greatest of some values. If one of them is NaN, so is the magnitude. */
+    record Extent(double least, double greatest) {
+        public double magnitude() {
+            return Math.max(Math.abs(least), Math.abs(greatest));
+        }
+    }
+
+    /** The columns that it reads. */
+    Stream<Read> reads();
+
+    /** Its extent, given those of the columns. */
+    Extent extent(Function<Read, Extent> columns);
+
+    /** @param floating whether the column's words are the bits of doubles, and not integers */
+    record Read(int column, boolean floating) implements Formula {
+        @Override
+        public Stream<Read> reads() {
+            return Stream.of(this);
+        }
+
+        @Override
+        public Extent extent(Function<Read, Extent> columns) {
+            return columns.apply(this);
+        }
+    }
+
+    record Multiple(double coefficient, Formula term) implements Serializable {}
+
+    /** It is null if any of its terms is. */
+    record Sum(List<Multiple> multiples, double constant) implements Formula {
+        @Override
+        public Stream<Read> reads() {
+            return multiples.stream().flatMap(multiple -> multiple.term.reads());
+        }
+
+        @Override
+        public Extent extent(Function<Read, Extent> columns) {
+            double least = constant;
+            double greatest = constant;
+            for (Multiple multiple : multiples) {
+                Extent term = multiple.term.extent(columns);
+                least += Math.min(multiple.coefficient * term.least, multiple.coefficient * term.greatest);
+                greatest += Math.max(multiple.coefficient * term.least, multiple.coefficient * term.greatest);
+            }
+            return new Extent(least, greatest);
+        }
+    }
+
+    enum Pick {
+        FIRST,
+        LEAST,
+        GREATEST
+    }
+
+    /** One of those options that are not null, as SQL's coalesce, least and greatest pick it. */
+    record Choice(Pick pick, List<Formula> options) implements Formula {
+        @Override
+        public Stream<Read> reads() {
+            return options.stream().flatMap(Formula::reads);
+        }
+
+        @Override
+        public Extent extent(Function<Read, Extent> columns) {
+            return options.stream()
+                    .map(option -> option.extent(columns))
+                    .reduce((one, other) ->
+                            new Extent(Math.min(one.least, other.least), Math.max(one.greatest, other.greatest)))
+                    .orElseThrow();
+        }
+    }
+}
