@@ -44,6 +44,10 @@ object HypercubeSettings {
   private val Share =
     setting("share", false, "Let the similar queries of a batch start from one reduction that covers them all.")
   private val Shards = setting("shards", 0, "The shards that a layout is cut into; 0 goes by the data and the cores.")
+  private val LayoutMemory = setting(
+    "layoutMemory",
+    0,
+    "The most bytes of an executor's heap that a layout may hold before it uses scratch files; 0 goes by its memory.")
   private val CellMemory = setting(
     "cellMemory",
     0,
@@ -55,7 +59,21 @@ object HypercubeSettings {
     setting("eager", false, "For tests: reduce, fold, band, prune and split wherever possible, whatever it costs.")
 
   def all(): java.util.List[HypercubeSetting] =
-    Seq(Enabled, Workers, Skew, Fold, Bands, Prune, Reduce, Share, Shards, CellMemory, BlockRows, Slices, Eager).asJava
+    Seq(
+      Enabled,
+      Workers,
+      Skew,
+      Fold,
+      Bands,
+      Prune,
+      Reduce,
+      Share,
+      Shards,
+      LayoutMemory,
+      CellMemory,
+      BlockRows,
+      Slices,
+      Eager).asJava
 
   private[spark] def isEnabled(conf: SQLConf): Boolean = Enabled.isOn(conf)
 
@@ -66,6 +84,7 @@ object HypercubeSettings {
     Reduce.isOn(conf),
     Share.isOn(conf),
     Shards.count(conf, MaxWorkers).map(_.toInt),
+    LayoutMemory.count(conf, Long.MaxValue),
     CellMemory.count(conf, Long.MaxValue),
     BlockRows.count(conf, TileBlockHeader.MAX_ROWS.toLong).fold(BlockRows.defaultValue.toInt)(_.toInt),
     Slices.count(conf, 256).map(_.toInt)

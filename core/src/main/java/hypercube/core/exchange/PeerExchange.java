@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -61,6 +62,9 @@ public final class PeerExchange {
     private static final class Inbox {
         final Delivery delivery = new Delivery(new ArrayList<>(), new ArrayList<>());
         final CompletableFuture<Delivery> complete = new CompletableFuture<>();
+
+        /** Null unless the parts are diverted. */
+        Consumer<byte[]> taker;
     }
 
     private static final class Link {
@@ -101,6 +105,24 @@ public final class PeerExchange {
     public void post(int peer, Step step, byte[] part) {
         awaitRoom();
         send(peer, new Frame(Kind.PART, step, part));
+    }
+
+    /**
+     * Hands over each part of the step as it arrives, beginning with those that already have, so that they need not all
+     * be held. The step's delivery then has none. It must be called before {@link #finish}, and the taker by any thread.
+     */
+    public void divert(Step step, Consumer<byte[]> taker) {
+        List<byte[]> early;
+        synchronized (this) {
+            if (broken.isDone() || abandoned.contains(step.operation())) {
+                return;
+            }
+            Inbox inbox = inboxes.computeIfAbsent(step, any -> new Inbox());
+            inbox.taker = taker;
+            early = List.copyOf(inbox.delivery.parts());
+            inbox.delivery.parts().clear();
+        }
+        early.forEach(taker);
     }
 
     /** Ends this member's part in the step, and gives all that was sent to it once every member has done the same. */
@@ -240,18 +262,26 @@ public final class PeerExchange {
             return;
         }
         Inbox inbox;
+        boolean isDiverted;
         synchronized (this) {
             if (broken.isDone() || abandoned.contains(frame.step().operation())) {
                 return;
             }
             inbox = inboxes.computeIfAbsent(frame.step(), any -> new Inbox());
-            (frame.kind() == Kind.LAST ? inbox.delivery.lasts() : inbox.delivery.parts()).add(frame.payload());
-            if (inbox.delivery.lasts().size() < links.size()) {
-                return;
+            isDiverted = frame.kind() == Kind.PART && inbox.taker != null;
+            if (!isDiverted) {
+                (frame.kind() == Kind.LAST ? inbox.delivery.lasts() : inbox.delivery.parts()).add(frame.payload());
+                if (inbox.delivery.lasts().size() < links.size()) {
+                    return;
+                }
+                inboxes.remove(frame.step());
             }
-            inboxes.remove(frame.step());
         }
-        inbox.complete.complete(inbox.delivery);
+        if (isDiverted) {
+            inbox.taker.accept(frame.payload());
+        } else {
+            inbox.complete.complete(inbox.delivery);
+        }
     }
 
     private synchronized void awaitRoom() {

@@ -2,16 +2,16 @@ package hypercube.core.layout;
 
 import hypercube.core.tile.RowSets;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * Where each key's rows lie in a shard. The groups of ordinary keys come first, in the order of their keys. Then comes a
  * group for every heavy key, with the part of its rows that this shard has.
  */
 public final class KeyGroups {
-    private final long[] keys;
-    private final int[] starts;
-    private final long[] firstRows;
-    private final int[] firstRowRanks;
+    private final PackedWords keys;
+    private final PackedWords starts;
+    private final RunIndex groupsOfRows;
 
     /**
      * @param sortedKeys each row's key, in ascending order
@@ -21,7 +21,7 @@ public final class KeyGroups {
         int[][] heavyRows = new int[spec.heavyKeys().length][0];
         int groups = 0;
         int placed = 0;
-        firstRows = RowSets.none(order.length);
+        long[] firstRows = RowSets.none(order.length);
         for (int from = 0, to; from < order.length; from = to) {
             long key = sortedKeys[from];
             to = from + 1;
@@ -38,58 +38,65 @@ public final class KeyGroups {
                 placed += to - from;
             }
         }
-        keys = Arrays.copyOf(sortedKeys, groups);
-        firstRowRanks = RowSets.ranks(firstRows);
-        starts = Arrays.copyOf(RowSets.rows(firstRows), groups + heavyRows.length + 1);
+        keys = new PackedWords(sortedKeys, groups);
+        groupsOfRows = new RunIndex(firstRows);
+        int[] firsts = Arrays.copyOf(RowSets.rows(firstRows), groups + heavyRows.length + 1);
         for (int[] rows : heavyRows) {
-            starts[groups++] = placed;
+            firsts[groups++] = placed;
             System.arraycopy(rows, 0, order, placed, rows.length);
             placed += rows.length;
         }
-        starts[groups] = placed;
+        firsts[groups] = placed;
+        starts = PackedWords.of(firsts);
     }
 
     public int start(int group) {
-        return starts[group];
+        return (int) starts.get(group);
     }
 
     public int end(int group) {
-        return starts[group + 1];
+        return (int) starts.get(group + 1);
     }
 
     public long key(int group) {
-        return keys[group];
+        return keys.get(group);
     }
 
     /** How many groups have an ordinary key. The heavy keys' groups are numbered from here on. */
     public int ordinary() {
-        return keys.length;
+        return keys.size();
     }
 
     public int heavy() {
-        return starts.length - 1 - keys.length;
+        return starts.size() - 1 - keys.size();
     }
 
     /** For a row with an ordinary key. */
     public int groupOf(int row) {
-        return RowSets.rank(firstRows, firstRowRanks, row) - (RowSets.has(firstRows, row) ? 0 : 1);
+        return groupsOfRows.runOf(row);
     }
 
     /** The first ordinary group from {@code from} on whose key is not less than this one. It gallops, so near is cheap. */
     public int seek(long key, int from) {
         int step = 1;
         int to = from;
-        while (to < keys.length && keys[to] < key) {
+        while (to < keys.size() && keys.get(to) < key) {
             from = to + 1;
             to += step;
             step *= 2;
         }
-        int found = Arrays.binarySearch(keys, from, Math.min(to, keys.length), key);
-        return found < 0 ? -found - 1 : found;
+        for (to = Math.min(to, keys.size()); from < to; ) {
+            int middle = from + to >>> 1;
+            if (keys.get(middle) < key) {
+                from = middle + 1;
+            } else {
+                to = middle;
+            }
+        }
+        return from;
     }
 
-    long bytes() {
-        return (long) Long.BYTES * (keys.length + firstRows.length)
-                + (long) Integer.BYTES * (starts.length + firstRowRanks.length);
+    Stream<StoredBytes> arrays() {
+        return Stream.of(keys.bytes(), starts.bytes(), groupsOfRows.bytes());
     }
 }

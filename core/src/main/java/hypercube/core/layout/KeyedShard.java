@@ -4,6 +4,7 @@ import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.WordColumn;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * One shard of one copy of a table: its rows, grouped by the copy's key and sorted within each group.
@@ -25,9 +26,13 @@ public record KeyedShard(int size, List<PackedColumn> columns, KeyGroups groups,
         return new ColumnarRows(count, gathered);
     }
 
+    List<StoredBytes> arrays() {
+        var indexes = Stream.concat(groups.arrays(), twins.values().stream().flatMap(TwinIndex::arrays));
+        return Stream.concat(indexes, columns.stream().flatMap(PackedColumn::arrays))
+                .toList();
+    }
+
     long bytes() {
-        return groups.bytes()
-                + columns.stream().mapToLong(PackedColumn::bytes).sum()
-                + twins.values().stream().mapToLong(TwinIndex::bytes).sum();
+        return arrays().stream().mapToLong(StoredBytes::length).sum();
     }
 }

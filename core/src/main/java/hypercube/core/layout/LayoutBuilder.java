@@ -8,8 +8,6 @@ import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.TileBlockReader;
 import hypercube.core.tile.TileBlockWriter;
-import hypercube.core.tile.WordColumn;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -26,9 +24,11 @@ import java.util.stream.Stream;
 /**
  * Builds one member's part of a layout, together with the other members.
  *
- * <p>Scanned rows are sent to the shards of a table's first copy. Each of those sorts its rows, and sends them on to the
- * shards of the other copies. A shard takes its blocks in the order of their origin, and not of their arrival, so the
- * result is the same whoever scanned which split.
+ * <p>Scanned rows are sent to the shards of a table's first copy, which sort and pack them. Those then send their rows on
+ * to the shards of the other copies, to one copy at a time. A shard takes its blocks in the order of their origin, and not
+ * of their arrival, so the result is the same whoever scanned which split.
+ *
+ * <p>All that grows with a table is in the {@link LayoutStorage}. Beside that, each thread holds one unpacked shard.
  */
 public final class LayoutBuilder {
     private static final int BLOCK_ROWS = 1 << 16;
@@ -53,24 +53,30 @@ public final class LayoutBuilder {
     private final ShardAssignment assignment;
     private final PeerExchange exchange;
     private final PriorityThreadPool.Account threads;
+    private final LayoutStorage storage;
     private final Host host;
     private final CompletableFuture<LocalLayout> outcome = new CompletableFuture<>();
     private final KeyedShard[][][] shards;
     private final AtomicLong networkBytes = new AtomicLong();
 
-    /** @param operation names its steps in the exchange. It is negative, since reductions have the positive numbers */
+    /**
+     * @param operation names its steps in the exchange. It is negative, since reductions have the positive numbers
+     * @param storage is the caller's to close, whether the building fails or the layout is done with
+     */
     public LayoutBuilder(
             long operation,
             LayoutSpec spec,
             ShardAssignment assignment,
             PeerExchange exchange,
             PriorityThreadPool pool,
+            LayoutStorage storage,
             Host host) {
         this.operation = operation;
         this.spec = spec;
         this.assignment = assignment;
         this.exchange = exchange;
         this.threads = pool.newAccount();
+        this.storage = storage;
         this.host = host;
         this.shards = spec.tables().stream()
                 .map(table -> new KeyedShard[table.copies()][assignment.count(exchange.self())])
@@ -87,7 +93,8 @@ public final class LayoutBuilder {
                 }))
                 .toArray(CompletableFuture[]::new);
         CompletableFuture.allOf(tables)
-                .thenRun(() -> outcome.complete(new LocalLayout(spec, assignment, exchange.self(), shards)));
+                .thenRun(() ->
+                        outcome.complete(new LocalLayout(spec, assignment, exchange.self(), List.of(storage), shards)));
         return outcome.copy();
     }
 
@@ -105,53 +112,77 @@ public final class LayoutBuilder {
 
     private CompletableFuture<Void> build(int table) {
         int[] splits = host.splits(table);
-        var built = threads.forEach(splits.length, index -> scan(table, splits[index]));
+        var built = CompletableFuture.<Void>completedFuture(null);
         for (int copy = 0; copy < shards[table].length; copy++) {
             int next = copy;
-            built = built.thenCompose(sent -> buildCopy(table, next));
+            List<ParcelBuffer> arrived = receive(table, copy);
+            built = built.thenCompose(before -> next == 0
+                            ? threads.forEach(splits.length, index -> scan(table, splits[index]))
+                            : threads.forEach(
+                                    arrived.size(), place -> storage.use(() -> sendTwins(table, next, place))))
+                    .thenCompose(sent -> exchange.finish(step(table, next), new byte[0]))
+                    .thenCompose(delivery -> threads.forEach(
+                            arrived.size(),
+                            place -> shards[table][next][place] =
+                                    storage.using(() -> buildShard(table, next, place, arrived.get(place)))));
         }
         return built;
     }
 
+    /** By place. They fill from now on, since other members may be a copy ahead of this one. */
+    private List<ParcelBuffer> receive(int table, int copy) {
+        var arrived = Stream.generate(() -> new ParcelBuffer(storage))
+                .limit(shards[table][copy].length)
+                .toList();
+        exchange.divert(step(table, copy), part -> {
+            int place = assignment.place(new ByteReader(part).smallNumber());
+            try {
+                storage.use(() -> arrived.get(place).add(part));
+            } catch (RuntimeException failure) {
+                stop(failure);
+            }
+        });
+        return arrived;
+    }
+
     private void scan(int table, int split) {
         long[] chunks = {0};
+        var sender = new Sender(table, 0, split);
         host.scan(table, split, rows -> {
             long chunk = chunks[0]++;
-            int[] order = IntStream.range(0, rows.size()).toArray();
-            IntUnaryOperator inTurn = position -> (int) ((split + chunk + position) % spec.shards());
-            new Distribution(host.keys(table, 0, rows), order, inTurn).send(table, 0, rows, split, chunk << 32);
+            IntUnaryOperator inTurn = row -> (int) ((split + chunk + row) % spec.shards());
+            var distribution = new Distribution(host.keys(table, 0, rows), row -> row, inTurn);
+            for (int shard = 0, from = 0; shard < spec.shards(); from += distribution.counts[shard++]) {
+                sender.send(shard, rows, distribution.positions, from, from + distribution.counts[shard]);
+            }
         });
     }
 
-    private CompletableFuture<Void> buildCopy(int table, int copy) {
-        return exchange.finish(step(table, copy), new byte[0]).thenCompose(delivery -> {
-            List<List<byte[]>> byPlace = Stream.<List<byte[]>>generate(ArrayList::new)
-                    .limit(shards[table][copy].length)
-                    .toList();
-            delivery.parts()
-                    .forEach(part -> byPlace.get(assignment.place(new ByteReader(part).smallNumber()))
-                            .add(part));
-            delivery.parts().clear();
-            return threads.forEach(
-                    byPlace.size(),
-                    place -> shards[table][copy][place] = buildShard(table, copy, place, byPlace.get(place)));
-        });
+    /** From a shard of the first copy. */
+    private void sendTwins(int table, int copy, int place) {
+        KeyedShard source = shards[table][0][place];
+        int origin = assignment.shard(exchange.self(), place);
+        var sender = new Sender(table, copy, origin);
+        int[] inOrder = IntStream.range(0, Math.min(BLOCK_ROWS, source.size())).toArray();
+        // Each shard begins with another, so that they do not all turn to the same member at once.
+        for (int turn = 0; turn < spec.shards(); turn++) {
+            int shard = (origin + turn) % spec.shards();
+            int[] twins = source.twins().get(copy).rowsSharedWith(shard);
+            for (int from = 0; from < twins.length; from += BLOCK_ROWS) {
+                int count = Math.min(BLOCK_ROWS, twins.length - from);
+                sender.send(shard, source.gather(allColumns(table), twins, from, count), inOrder, 0, count);
+            }
+        }
     }
 
-    /** Empties {@code parts}, so that their memory is free for the next shard. */
-    private KeyedShard buildShard(int table, int copy, int place, List<byte[]> parts) {
+    private KeyedShard buildShard(int table, int copy, int place, ParcelBuffer arrived) {
         stopIfBroken();
         int[] rowsByOrigin = new int[spec.shards()];
-        ColumnarRows rows = unpack(
-                table,
-                parts,
-                copy == 0
-                        ? parcel -> {}
-                        : parcel -> {
-                            rowsByOrigin[parcel.origin()] +=
-                                    parcel.block().header().rows();
-                        });
-        parts.clear();
+        ColumnarRows rows = unpack(table, arrived, parcel -> {
+            if (copy > 0) {
+                rowsByOrigin[parcel.origin()] += parcel.block().header().rows();
+            }
+        });
 
         var sorter = new RadixSorter(rows.size());
         int orderColumn = spec.tables().get(table).orderColumn();
@@ -166,8 +197,7 @@ public final class LayoutBuilder {
         if (copy == 0) {
             int shard = assignment.shard(exchange.self(), place);
             for (int other = 1; other < shards[table].length; other++) {
-                var distribution = new Distribution(host.keys(table, other, rows), order, position -> shard);
-                distribution.send(table, other, rows, shard, 0);
+                var distribution = new Distribution(host.keys(table, other, rows), at -> order[at], at -> shard);
                 twins.put(other, new TwinIndex(distribution.counts, distribution.positions));
             }
         } else {
@@ -177,14 +207,15 @@ public final class LayoutBuilder {
             }
             twins.put(0, new TwinIndex(rowsByOrigin, positions));
         }
-        List<PackedColumn> columns = Stream.of(rows.columns())
-                .map((WordColumn column) -> PackedColumn.of(column, order))
-                .toList();
-        return new KeyedShard(rows.size(), columns, groups, Map.copyOf(twins));
+        List<PackedColumn> columns =
+                Stream.of(rows.columns()).map(new ColumnEncoder(order)::encode).toList();
+        var built = new KeyedShard(rows.size(), columns, groups, Map.copyOf(twins));
+        storage.keep(built.arrays());
+        return built;
     }
 
-    private ColumnarRows unpack(int table, List<byte[]> parts, Consumer<Parcel> count) {
-        List<Parcel> parcels = parts.stream()
+    private ColumnarRows unpack(int table, ParcelBuffer arrived, Consumer<Parcel> count) {
+        List<Parcel> parcels = arrived.drain().stream()
                 .map(LayoutBuilder::open)
                 .sorted(Comparator.comparingInt(Parcel::origin).thenComparingLong(Parcel::sequence))
                 .toList();
@@ -204,44 +235,56 @@ public final class LayoutBuilder {
     private final class Distribution {
         final int[] counts = new int[spec.shards()];
 
-        /** Positions in {@code order}, shard after shard. */
+        /** The rows' positions in that order, shard after shard. */
         final int[] positions;
 
-        private final int[] order;
-
-        /** @param ofHeavy the shard for a heavy key's row, by its position */
-        Distribution(long[] keys, int[] order, IntUnaryOperator ofHeavy) {
-            this.order = order;
-            int[] targets = new int[order.length];
-            for (int position = 0; position < order.length; position++) {
-                long key = keys[order[position]];
+        /**
+         * @param rowAt the row at each position
+         * @param ofHeavy the shard for a heavy key's row, by its position
+         */
+        Distribution(long[] keys, IntUnaryOperator rowAt, IntUnaryOperator ofHeavy) {
+            int[] targets = new int[keys.length];
+            for (int position = 0; position < keys.length; position++) {
+                long key = keys[rowAt.applyAsInt(position)];
                 targets[position] = spec.heavyIndex(key) >= 0 ? ofHeavy.applyAsInt(position) : spec.shardOf(key);
                 counts[targets[position]]++;
             }
             int[] next = new int[counts.length];
             Arrays.setAll(next, shard -> shard == 0 ? 0 : next[shard - 1] + counts[shard - 1]);
-            positions = new int[order.length];
-            for (int position = 0; position < order.length; position++) {
+            positions = new int[keys.length];
+            for (int position = 0; position < keys.length; position++) {
                 positions[next[targets[position]]++] = position;
             }
         }
+    }
 
-        void send(int table, int copy, ColumnarRows rows, int origin, long sequence) {
-            int[] picks = new int[positions.length];
-            Arrays.setAll(picks, index -> order[positions[index]]);
-            long[] noMasks = new long[picks.length];
-            var blocks = new TileBlockWriter();
-            var part = new ByteWriter();
-            for (int shard = 0, from = 0; shard < counts.length; shard++) {
-                stopIfBroken();
-                for (int end = from + counts[shard], to; from < end; from = to) {
-                    to = Math.min(end, from + BLOCK_ROWS);
-                    part.clear().number(shard).number(origin).number(sequence + from);
-                    part.append(blocks.write(shard, rows, allColumns(table), picks, noMasks, from, to));
-                    int owner = assignment.owner(shard);
-                    networkBytes.addAndGet(owner == exchange.self() ? 0 : part.length());
-                    exchange.post(owner, step(table, copy), part.toArray());
-                }
+    /** Makes and posts the parcels of one origin. */
+    private final class Sender {
+        private final TileBlockWriter blocks = new TileBlockWriter();
+        private final ByteWriter part = new ByteWriter();
+        private final int[] columns;
+        private final PeerExchange.Step step;
+        private final int origin;
+        private long[] noMasks = {};
+        private long sequence;
+
+        Sender(int table, int copy, int origin) {
+            this.columns = allColumns(table);
+            this.step = step(table, copy);
+            this.origin = origin;
+        }
+
+        /** Sends the rows {@code picks[from..end)}. */
+        void send(int shard, ColumnarRows rows, int[] picks, int from, int end) {
+            stopIfBroken();
+            noMasks = noMasks.length < end ? new long[picks.length] : noMasks;
+            int owner = assignment.owner(shard);
+            for (int to; from < end; from = to) {
+                to = Math.min(end, from + BLOCK_ROWS);
+                part.clear().number(shard).number(origin).number(sequence++);
+                part.append(blocks.write(shard, rows, columns, picks, noMasks, from, to));
+                networkBytes.addAndGet(owner == exchange.self() ? 0 : part.length());
+                exchange.post(owner, step, part.toArray());
             }
         }
     }

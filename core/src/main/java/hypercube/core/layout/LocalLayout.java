@@ -7,6 +7,7 @@ import hypercube.core.tile.TileBlockWriter;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -15,6 +16,7 @@ public final class LocalLayout {
     private final LayoutSpec spec;
     private final ShardAssignment assignment;
     private final int member;
+    private final List<LayoutStorage> storages;
 
     /** By table, copy and place. */
     private final KeyedShard[][][] shards;
@@ -27,9 +29,9 @@ public final class LocalLayout {
     public record TableSummary(long rows, List<ColumnExtremes> extremes) implements Serializable {
         /** Of these rows alone. If they are a sample, no answer may rely on it. */
         public static TableSummary of(ColumnarRows rows) {
-            int[] all = IntStream.range(0, rows.size()).toArray();
+            var encoder = new ColumnEncoder(rows.size());
             var extremes = Stream.of(rows.columns())
-                    .map(column -> PackedColumn.of(column, all).extremes());
+                    .map(column -> encoder.encode(column).extremes());
             return new TableSummary(rows.size(), extremes.toList());
         }
 
@@ -44,10 +46,16 @@ public final class LocalLayout {
         }
     }
 
-    LocalLayout(LayoutSpec spec, ShardAssignment assignment, int member, KeyedShard[][][] shards) {
+    LocalLayout(
+            LayoutSpec spec,
+            ShardAssignment assignment,
+            int member,
+            List<LayoutStorage> storages,
+            KeyedShard[][][] shards) {
         this.spec = spec;
         this.assignment = assignment;
         this.member = member;
+        this.storages = storages;
         this.shards = shards;
     }
 
@@ -55,7 +63,8 @@ public final class LocalLayout {
     public LocalLayout and(LocalLayout more) {
         var tables = Stream.concat(spec.tables().stream(), more.spec.tables().stream());
         var all = Stream.concat(Stream.of(shards), Stream.of(more.shards)).toArray(KeyedShard[][][]::new);
-        return new LocalLayout(spec.withTables(tables.toList()), assignment, member, all);
+        var both = Stream.concat(storages.stream(), more.storages.stream()).toList();
+        return new LocalLayout(spec.withTables(tables.toList()), assignment, member, both, all);
     }
 
     public LayoutSpec spec() {
@@ -75,6 +84,17 @@ public final class LocalLayout {
         return assignment.shard(member, place);
     }
 
+    /** Does some work that reads shards. They stay readable until it ends, even if the layout is closed meanwhile. */
+    public <T> T reading(Supplier<T> work) {
+        Supplier<T> held = work;
+        for (LayoutStorage storage : storages) {
+            Supplier<T> inner = held;
+            held = () -> storage.using(inner);
+        }
+        return held.get();
+    }
+
+    /** Its columns and indexes may be read only within {@link #reading}. */
     public KeyedShard shard(int table, int copy, int place) {
         return shards[table][copy][place];
     }
@@ -96,7 +116,7 @@ public final class LocalLayout {
                 .map(shard -> {
                     int[] picks = RowSets.evenlySpaced(1 + rows / spec.shards(), shard.size());
                     int[] all = IntStream.range(0, picks.length).toArray();
-                    var gathered = shard.gather(columns, picks, 0, picks.length);
+                    var gathered = reading(() -> shard.gather(columns, picks, 0, picks.length));
                     return writer.write(0, gathered, columns, all, new long[all.length], 0, all.length);
                 })
                 .toList();

@@ -1,127 +1,70 @@
 package hypercube.core.layout;
 
+import hypercube.core.layout.PackedWords.CodeRange;
 import hypercube.core.tile.RangeFilter;
-import hypercube.core.tile.RowSets;
 import hypercube.core.tile.WordColumn;
-import hypercube.core.tile.WordHash;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
- * A shard's column, packed for reading at random. Each word is stored as its distance from the least, in as few whole
- * bytes as the largest needs. Strings lie in a heap, where those that recur are stored once.
+ * A shard's column, compressed in ways that still let any row be read in constant time.
+ *
+ * <p>Its words are bit-packed. If they come in long runs, as the key does and whatever depends on the key, there is one
+ * for each run. A column of strings has words that are numbers in a dictionary, unless its strings are nearly all
+ * distinct. It then has no words, and a string for each row.
+ *
+ * <p>Rows that have the same <i>entry</i> have the same value, so a filter need be evaluated only once for each entry.
+ * The entries are the runs or the words' codes, whichever are fewer, and then one for null.
  */
 public final class PackedColumn {
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int REMEMBERED_STRINGS = 4096;
+    /** With fewer of 64 rows left than this, a filter visits only those. */
+    private static final int SPARSE_ROWS = 24;
 
-    private final byte[] bytes;
-    private final int width;
-    private final long widthMask;
+    /** A bitmap. Like the next three, it is null if the column has none. */
+    private final StoredBytes nulls;
+
+    private final RunIndex runs;
+    private final PackedWords words;
+    private final PackedStrings strings;
     private final ColumnExtremes extremes;
-    private final long least;
-    private final long[] nulls;
-    private final byte[] heap;
 
-    /** A string's word is its offset in the heap, followed by this many bits of its length. */
-    private final int lengthBits;
-
-    /** The column's rows in the given order. */
-    static PackedColumn of(WordColumn column, int[] order) {
-        long[] nulls = column.nulls() == null
-                ? null
-                : RowSets.keep(RowSets.all(order.length), row -> column.isNull(order[row]));
-        long[] words = new long[order.length];
-        long[] unordered = column.words();
-        for (int row = 0; row < order.length; row++) {
-            words[row] = unordered[order[row]];
-        }
-        return column.heap() == null ? new PackedColumn(words, nulls, null, 0) : ofStrings(words, nulls, column.heap());
-    }
-
-    private static PackedColumn ofStrings(long[] words, long[] nulls, byte[] source) {
-        int longest = 0;
-        long total = 0;
-        for (long word : words) {
-            longest = Math.max(longest, (int) word);
-            total += (int) word;
-        }
-        int lengthBits = Integer.SIZE - Integer.numberOfLeadingZeros(longest);
-        byte[] heap = new byte[Math.toIntExact(total)];
-        int used = 0;
-        int[] recent = new int[REMEMBERED_STRINGS];
-        var strings = new WordColumn(words, null, source);
-        for (int row = 0; row < words.length; row++) {
-            int from = strings.offset(row);
-            int length = strings.length(row);
-            int slot = WordHash.range(WordHash.route(strings.digest(row)), recent.length);
-            int at = recent[slot];
-            if (at + length > used || !Arrays.equals(heap, at, at + length, source, from, from + length)) {
-                System.arraycopy(source, from, heap, used, length);
-                at = recent[slot] = used;
-                used += length;
-            }
-            words[row] = (long) at << lengthBits | length;
-        }
-        return new PackedColumn(words, nulls, Arrays.copyOf(heap, used), lengthBits);
-    }
-
-    /** A null is stored as the least word. */
-    private PackedColumn(long[] words, long[] nulls, byte[] heap, int lengthBits) {
+    PackedColumn(StoredBytes nulls, RunIndex runs, PackedWords words, PackedStrings strings, ColumnExtremes extremes) {
         this.nulls = nulls;
-        this.heap = heap;
-        this.lengthBits = lengthBits;
-        long min = Long.MAX_VALUE;
-        long max = Long.MIN_VALUE;
-        long magnitude = 0;
-        for (int row = 0; row < words.length; row++) {
-            if (!isNull(row)) {
-                min = Math.min(min, words[row]);
-                max = Math.max(max, words[row]);
-                magnitude = Math.max(magnitude, words[row] & Long.MAX_VALUE);
-            }
-        }
-        this.extremes = new ColumnExtremes(min, max, magnitude);
-        this.least = min;
-        this.width = min > max ? 0 : (Long.SIZE - Long.numberOfLeadingZeros(max - min) + 7) / 8;
-        this.widthMask = width == Long.BYTES ? -1L : (1L << 8 * width) - 1;
-        this.bytes = new byte[Math.multiplyExact(words.length, width) + Long.BYTES];
-        for (int row = 0; row < words.length; row++) {
-            WORD.set(bytes, row * width, isNull(row) ? 0L : words[row] - min);
-        }
+        this.runs = runs;
+        this.words = words;
+        this.strings = strings;
+        this.extremes = extremes;
     }
 
     /** Moves those of the first {@code count} rows that pass to the front, and returns how many they are. */
     public int keep(RangeFilter range, int[] rows, int count) {
         int present = nulls == null ? count : keepPresent(rows, count);
-        if (passesAllValues(range)) {
-            return present;
+        CodeRange passing = codesIn(range);
+        if (passing == null || hasAllCodes(passing)) {
+            return passing == null ? 0 : present;
         }
         int kept = 0;
-        for (int i = 0; i < present && range.low() <= range.high(); i++) {
+        for (int i = 0; i < present; i++) {
             int row = rows[i];
             rows[kept] = row;
-            kept += (int) (1 - outside(row, range.low(), range.high() - range.low()));
+            kept += (int) (1 - passing.excludes(code(row)));
         }
         return kept;
     }
 
     /** Clears the bits of the rows that do not pass. */
     public void keep(RangeFilter range, long[] bits) {
-        long low = range.low();
-        long span = range.high() - low;
-        for (int at = 0; at < bits.length; at++) {
-            long word = range.high() < low ? 0 : nulls == null ? bits[at] : bits[at] & ~nulls[at];
-            if (word != 0 && !passesAllValues(range)) {
-                long outside = 0;
-                for (int i = 0, end = Long.SIZE - Long.numberOfLeadingZeros(word); i < end; i++) {
-                    outside |= outside(at * Long.SIZE + i, low, span) << i;
-                }
-                word &= ~outside;
-            }
-            bits[at] = word;
+        CodeRange passing = codesIn(range);
+        if (passing == null) {
+            Arrays.fill(bits, 0);
+            return;
+        }
+        for (int at = 0; nulls != null && at < bits.length; at++) {
+            bits[at] &= ~nulls.word(at * Long.BYTES);
+        }
+        for (int at = hasAllCodes(passing) ? bits.length : 0; at < bits.length; at++) {
+            bits[at] &= ~excluded(passing, at * Long.SIZE, bits[at]);
         }
     }
 
@@ -142,41 +85,102 @@ public final class PackedColumn {
         return nulls != null;
     }
 
-    /** The result shares this column's heap, so it is no larger than its words. */
+    /** The result shares nothing with this column, and may outlive the layout. */
     public WordColumn gather(int[] rows, int from, int count) {
-        long[] words = new long[count];
+        long[] gathered = new long[count];
         for (int i = 0; i < count; i++) {
-            words[i] = word(rows[from + i]);
-        }
-        for (int i = 0; i < count && heap != null; i++) {
-            words[i] = WordColumn.locate((int) (words[i] >>> lengthBits), (int) (words[i] & (1L << lengthBits) - 1));
+            gathered[i] = words == null ? rows[from + i] : word(rows[from + i]);
         }
         boolean[] missing = nulls == null ? null : new boolean[count];
         for (int i = 0; i < count && nulls != null; i++) {
             missing[i] = isNull(rows[from + i]);
-            words[i] = missing[i] ? 0 : words[i];
         }
-        return new WordColumn(words, missing, heap);
+        return columnOf(gathered, missing);
     }
 
+    /** For a column that holds no strings. A null has the least of the shard's words. */
     public long word(int row) {
-        return least + ((long) WORD.get(bytes, row * width) & widthMask);
+        return words.decode(code(row));
+    }
+
+    public boolean isNull(int row) {
+        return nulls != null && (nulls.word((row >>> 6) * Long.BYTES) >>> row & 1) != 0;
+    }
+
+    /** How many entries it has, or {@link Integer#MAX_VALUE} if there are too many to number. */
+    public int entries() {
+        if (words == null || !hasRunsAsEntries() && words.bits() >= Integer.SIZE - 1) {
+            return Integer.MAX_VALUE;
+        }
+        return (hasRunsAsEntries() ? words.size() : (int) words.lastCode() + 1) + (nulls == null ? 0 : 1);
+    }
+
+    /** Appends each row's entry to its number, as one more digit whose base is {@link #entries}. */
+    public void appendEntries(int[] rows, int count, int[] numbers) {
+        int base = entries();
+        boolean byRun = hasRunsAsEntries();
+        for (int i = 0; i < count; i++) {
+            int row = rows[i];
+            numbers[i] = numbers[i] * base + (isNull(row) ? base - 1 : byRun ? runs.runOf(row) : (int) code(row));
+        }
+    }
+
+    /** The values of these entries. Some may be those of no row, though they lie between values that are. */
+    public WordColumn entryValues(int[] entries) {
+        long[] values = new long[entries.length];
+        boolean[] missing = nulls == null ? null : new boolean[entries.length];
+        int ofNull = nulls == null ? -1 : entries() - 1;
+        boolean byRun = hasRunsAsEntries();
+        for (int i = 0; i < entries.length; i++) {
+            if (entries[i] == ofNull) {
+                missing[i] = true;
+            } else {
+                values[i] = byRun ? words.get(entries[i]) : words.decode(entries[i]);
+            }
+        }
+        return columnOf(values, missing);
     }
 
     ColumnExtremes extremes() {
         return extremes;
     }
 
-    long bytes() {
-        return bytes.length + (nulls == null ? 0 : (long) Long.BYTES * nulls.length) + (heap == null ? 0 : heap.length);
+    Stream<StoredBytes> arrays() {
+        var own = Stream.of(nulls, runs == null ? null : runs.bytes(), words == null ? null : words.bytes());
+        return Stream.concat(own.filter(Objects::nonNull), strings == null ? Stream.empty() : strings.arrays());
     }
 
-    private boolean isNull(int row) {
-        return nulls != null && RowSets.has(nulls, row);
+    private long code(int row) {
+        return words.code(runs == null ? row : runs.runOf(row));
     }
 
-    private boolean passesAllValues(RangeFilter range) {
-        return range.low() <= least && range.high() == Long.MAX_VALUE;
+    private boolean hasRunsAsEntries() {
+        return runs != null && Long.compareUnsigned(words.size(), words.lastCode()) < 0;
+    }
+
+    /** Null if no value passes. Of strings, a range asks only that they are not null. */
+    private CodeRange codesIn(RangeFilter range) {
+        return strings != null ? new CodeRange(0, -1) : words.codesBetween(range.low(), range.high());
+    }
+
+    private boolean hasAllCodes(CodeRange codes) {
+        return strings != null || codes.span() == words.lastCode();
+    }
+
+    /** A bit for each of the 64 rows from {@code first} on that is a candidate and does not pass, and perhaps for others. */
+    private long excluded(CodeRange passing, int first, long candidates) {
+        long excluded = 0;
+        if (Long.bitCount(candidates) < SPARSE_ROWS) {
+            for (long left = candidates; left != 0; left &= left - 1) {
+                int i = Long.numberOfTrailingZeros(left);
+                excluded |= passing.excludes(code(first + i)) << i;
+            }
+        } else {
+            for (int i = Long.SIZE - 1 - Long.numberOfLeadingZeros(candidates); i >= 0; i--) {
+                excluded = excluded << 1 | passing.excludes(code(first + i));
+            }
+        }
+        return excluded;
     }
 
     private int keepPresent(int[] rows, int count) {
@@ -188,7 +192,14 @@ public final class PackedColumn {
         return kept;
     }
 
-    private long outside(int row, long low, long span) {
-        return RangeFilter.exceeds(word(row) - low, span);
+    /** @param values words, or the numbers of strings */
+    private WordColumn columnOf(long[] values, boolean[] missing) {
+        if (strings != null) {
+            return new WordColumn(values, missing, strings.extract(values, missing));
+        }
+        for (int i = 0; missing != null && i < values.length; i++) {
+            values[i] = missing[i] ? 0 : values[i];
+        }
+        return new WordColumn(values, missing, null);
     }
 }

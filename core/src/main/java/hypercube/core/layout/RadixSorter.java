@@ -2,14 +2,20 @@ package hypercube.core.layout;
 
 import java.util.Arrays;
 
-/** Orders row numbers by one word after another, the least significant first. Equal rows keep their order. */
+/**
+ * Orders row numbers by one word after another, the least significant first. Equal rows keep their order.
+ *
+ * <p>Two passes over the words' leading digits tell nearly all rows apart, however wide the words are. The few that still
+ * agree are then sorted among themselves.
+ */
 final class RadixSorter {
     private static final int MOST_DIGIT_BITS = 11;
+    private static final int MOST_INSERTED_ROWS = 48;
 
-    private int[] order;
-    private int[] spareOrder;
-    private long[] words;
-    private long[] spareWords;
+    private final int[] order;
+    private final int[] spareOrder;
+    private final long[] words;
+    private final long[] spareWords;
 
     RadixSorter(int size) {
         order = new int[size];
@@ -22,22 +28,13 @@ final class RadixSorter {
     /** @param nulls the rows that count as the least word, or null */
     void sortBy(long[] byRow, boolean[] nulls) {
         long least = Long.MAX_VALUE;
-        long most = Long.MIN_VALUE;
-        for (int row = 0; row < order.length; row++) {
-            if (nulls == null || !nulls[row]) {
-                least = Math.min(least, byRow[row]);
-                most = Math.max(most, byRow[row]);
-            }
+        for (int row = 0; nulls != null && row < order.length; row++) {
+            least = nulls[row] ? least : Math.min(least, byRow[row]);
         }
         for (int i = 0; i < order.length; i++) {
             words[i] = nulls != null && nulls[order[i]] ? least : byRow[order[i]];
         }
-        int bits = least >= most ? 0 : Long.SIZE - Long.numberOfLeadingZeros(most - least);
-        int digits = (bits + MOST_DIGIT_BITS - 1) / MOST_DIGIT_BITS;
-        for (int digit = 0; digit < digits; digit++) {
-            int digitBits = (bits + digits - 1) / digits;
-            scatter(least, digit * digitBits, (1 << digitBits) - 1);
-        }
+        sort(0, order.length);
     }
 
     int[] order() {
@@ -49,24 +46,70 @@ final class RadixSorter {
         return words;
     }
 
-    private void scatter(long least, int shift, int digitMask) {
-        int[] next = new int[digitMask + 2];
-        for (long word : words) {
-            next[((int) (word - least >>> shift) & digitMask) + 1]++;
+    private void sort(int from, int to) {
+        if (to - from <= MOST_INSERTED_ROWS) {
+            insert(from, to);
+            return;
         }
-        for (int digit = 0; digit <= digitMask; digit++) {
-            next[digit + 1] += next[digit];
+        long least = Long.MAX_VALUE;
+        long most = Long.MIN_VALUE;
+        for (int i = from; i < to; i++) {
+            least = Math.min(least, words[i]);
+            most = Math.max(most, words[i]);
         }
-        int[] toOrder = spareOrder;
-        long[] toWords = spareWords;
-        for (int i = 0; i < words.length; i++) {
-            int to = next[(int) (words[i] - least >>> shift) & digitMask]++;
-            toWords[to] = words[i];
-            toOrder[to] = order[i];
+        if (least == most) {
+            return;
         }
-        spareOrder = order;
-        spareWords = words;
-        order = toOrder;
-        words = toWords;
+        int digitBits = Math.min(MOST_DIGIT_BITS, (Integer.SIZE - Integer.numberOfLeadingZeros(to - from)) / 2 + 2);
+        int unsortedBits = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(most - least) - 2 * digitBits);
+        var low = new Digit(least, unsortedBits, (1 << digitBits) - 1);
+        var high = new Digit(least, unsortedBits + digitBits, low.mask());
+        scatter(low, from, to, words, order, spareWords, spareOrder);
+        scatter(high, from, to, spareWords, spareOrder, words, order);
+        for (int first = from, end; unsortedBits > 0 && first < to; first = end) {
+            long leading = words[first] - least >>> unsortedBits;
+            end = first + 1;
+            while (end < to && words[end] - least >>> unsortedBits == leading) {
+                end++;
+            }
+            sort(first, end);
+        }
+    }
+
+    private void insert(int from, int to) {
+        for (int next = from + 1; next < to; next++) {
+            long word = words[next];
+            int row = order[next];
+            int at = next;
+            for (; at > from && words[at - 1] > word; at--) {
+                words[at] = words[at - 1];
+                order[at] = order[at - 1];
+            }
+            words[at] = word;
+            order[at] = row;
+        }
+    }
+
+    private static void scatter(
+            Digit digit, int from, int to, long[] words, int[] order, long[] toWords, int[] toOrder) {
+        int[] next = new int[digit.mask() + 2];
+        next[0] = from;
+        for (int i = from; i < to; i++) {
+            next[digit.of(words[i]) + 1]++;
+        }
+        for (int value = 0; value <= digit.mask(); value++) {
+            next[value + 1] += next[value];
+        }
+        for (int i = from; i < to; i++) {
+            int at = next[digit.of(words[i])]++;
+            toWords[at] = words[i];
+            toOrder[at] = order[i];
+        }
+    }
+
+    private record Digit(long least, int shift, int mask) {
+        int of(long word) {
+            return (int) (word - least >>> shift) & mask;
+        }
     }
 }

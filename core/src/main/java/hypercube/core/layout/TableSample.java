@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * What a few rows say of a table before it is laid out: how much memory it will take, and which keys are heavy.
@@ -28,9 +27,10 @@ public record TableSample(long rows, long packedBytes, long[] unpackedBytes, Map
 
     /** @param keys by copy, each row's key */
     public static TableSample of(ColumnarRows rows, List<long[]> keys) {
-        int[] all = IntStream.range(0, rows.size()).toArray();
+        var encoder = new ColumnEncoder(rows.size());
         long packed = Arrays.stream(rows.columns())
-                .mapToLong(column -> PackedColumn.of(column, all).bytes())
+                .flatMap(column -> encoder.encode(column).arrays())
+                .mapToLong(StoredBytes::length)
                 .sum();
         long[] unpacked =
                 Arrays.stream(rows.columns()).mapToLong(TableSample::bytesOf).toArray();

@@ -1,5 +1,8 @@
 package hypercube.core.layout;
 
+import java.util.Arrays;
+import java.util.stream.Stream;
+
 /**
  * Lets a shard name its rows to the shards of another copy, which hold their <i>twins</i>: the same rows of the table.
  *
@@ -8,27 +11,31 @@ package hypercube.core.layout;
  * sections for all the other shards. Each section begins at a whole word of a bitmap.
  */
 public final class TwinIndex {
+    private final int[] shared;
     private final int[] firstWords;
-    private final int[] slotOfRow;
-    private final int[] rowOfSlot;
+    private final PackedWords slotOfRow;
+    private final PackedWords rowOfSlot;
 
     /**
      * @param shared how many rows have their twin in each shard
      * @param rows all of them, shard after shard and in the agreed order
      */
     TwinIndex(int[] shared, int[] rows) {
+        this.shared = shared;
         firstWords = new int[shared.length + 1];
         for (int shard = 0; shard < shared.length; shard++) {
             firstWords[shard + 1] = firstWords[shard] + (shared[shard] + Long.SIZE - 1) / Long.SIZE;
         }
-        slotOfRow = new int[rows.length];
-        rowOfSlot = new int[slots()];
+        long[] slots = new long[rows.length];
+        long[] slotted = new long[slots()];
         for (int shard = 0, next = 0; shard < shared.length; shard++) {
             for (int slot = firstSlot(shard), end = slot + shared[shard]; slot < end; slot++) {
-                rowOfSlot[slot] = rows[next];
-                slotOfRow[rows[next++]] = slot;
+                slotted[slot] = rows[next];
+                slots[rows[next++]] = slot;
             }
         }
+        slotOfRow = new PackedWords(slots, slots.length);
+        rowOfSlot = new PackedWords(slotted, slotted.length);
     }
 
     public int slots() {
@@ -41,14 +48,21 @@ public final class TwinIndex {
     }
 
     public int slot(int row) {
-        return slotOfRow[row];
+        return (int) slotOfRow.get(row);
     }
 
     public int row(int slot) {
-        return rowOfSlot[slot];
+        return (int) rowOfSlot.get(slot);
     }
 
-    long bytes() {
-        return (long) Integer.BYTES * (firstWords.length + slotOfRow.length + rowOfSlot.length);
+    /** The rows that have their twins in that shard, in the agreed order. */
+    int[] rowsSharedWith(int shard) {
+        int[] rows = new int[shared[shard]];
+        Arrays.setAll(rows, index -> row(firstSlot(shard) + index));
+        return rows;
+    }
+
+    Stream<StoredBytes> arrays() {
+        return Stream.of(slotOfRow.bytes(), rowOfSlot.bytes());
     }
 }

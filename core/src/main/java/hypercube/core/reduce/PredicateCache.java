@@ -1,23 +1,29 @@
 package hypercube.core.reduce;
 
 import hypercube.core.layout.KeyedShard;
+import hypercube.core.layout.PackedColumn;
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.RowSets;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * Evaluates the host's predicates, and remembers what is worth remembering about the latest of them.
  *
- * <p>A predicate is evaluated only for the rows that a query reaches. Once that has cost as much as evaluating it for
- * a whole shard, that is done, and later queries read the answer from a bitmap.
+ * <p>A predicate is evaluated only for the rows that a query reaches. Once those are as many as its columns have entries
+ * in a shard, it is evaluated for each entry instead. Once they have cost as much as the whole shard would, that is
+ * evaluated, and later queries read the answer from a bitmap. Either may raise an error that no query would have met, and
+ * is then done without.
  */
 final class PredicateCache {
     static final int CAPACITY = 32;
@@ -37,11 +43,6 @@ final class PredicateCache {
         return recent.computeIfAbsent(predicate.id(), id -> new CachedPredicate(predicate));
     }
 
-    private static final class ShardMemo {
-        final AtomicLong evaluatedRows = new AtomicLong();
-        volatile long[] passing;
-    }
-
     static final class CachedPredicate {
         private final RowPredicate predicate;
         private final int[] columns;
@@ -55,56 +56,115 @@ final class PredicateCache {
 
         /** Moves those of the first {@code count} rows that pass to the front, and returns how many they are. */
         int keep(KeyedShard shard, int[] rows, int count) {
-            ShardMemo memo = memos.computeIfAbsent(shard, any -> new ShardMemo());
-            long[] passing = memo.passing;
-            if (passing == null) {
-                long before = memo.evaluatedRows.getAndAdd(count);
-                long enough = shard.size() / WORTH_EVALUATING_ALL;
-                if (before <= enough && before + count > enough) {
-                    memo.passing = evaluateAll(shard);
-                }
-                return evaluate(shard, rows, count);
-            }
-            int kept = 0;
-            for (int i = 0; i < count; i++) {
-                int row = rows[i];
-                rows[kept] = row;
-                kept += (int) (passing[row >>> 6] >>> row & 1);
-            }
-            return kept;
+            return memoFor(shard, count).keep(rows, count);
         }
 
-        /** Null if it raises an error, as it may on a row that no query would have reached. */
-        private long[] evaluateAll(KeyedShard shard) {
-            long[] passing = RowSets.none(shard.size());
-            int[] rows = new int[BATCH_ROWS];
-            try {
-                for (int from = 0; from < shard.size(); from += BATCH_ROWS) {
-                    int count = Math.min(BATCH_ROWS, shard.size() - from);
-                    for (int i = 0; i < count; i++) {
-                        rows[i] = from + i;
-                    }
-                    for (int i = evaluate(shard, rows, count) - 1; i >= 0; i--) {
-                        RowSets.add(passing, rows[i]);
-                    }
-                }
-                return passing;
-            } catch (RuntimeException raised) {
-                return null;
-            }
+        /** Clears the bits of the rows that do not pass. */
+        void keep(KeyedShard shard, long[] bits, Runnable stopIfCancelled) {
+            memoFor(shard, RowSets.count(bits)).keep(bits, stopIfCancelled);
         }
 
-        private int evaluate(KeyedShard shard, int[] rows, int count) {
+        private ShardMemo memoFor(KeyedShard shard, int reachedRows) {
+            ShardMemo memo = memos.computeIfAbsent(shard, ShardMemo::new);
+            memo.reach(reachedRows);
+            return memo;
+        }
+
+        private <T> T withCompiled(Function<Function<ColumnarRows, IntPredicate>, T> work) {
             var compiled = idle.poll();
             compiled = compiled == null ? predicate.compile() : compiled;
-            IntPredicate test = compiled.apply(shard.gather(columns, rows, 0, count));
-            int kept = 0;
-            for (int i = 0; i < count; i++) {
-                rows[kept] = rows[i];
-                kept += test.test(i) ? 1 : 0;
-            }
+            T result = work.apply(compiled);
             idle.add(compiled);
-            return kept;
+            return result;
+        }
+
+        private final class ShardMemo {
+            private final KeyedShard shard;
+            private final List<PackedColumn> read;
+            private final long combinations;
+            private final AtomicLong reachedRows = new AtomicLong();
+            private volatile EntryVerdicts verdicts;
+            private volatile long[] passing;
+
+            ShardMemo(KeyedShard shard) {
+                this.shard = shard;
+                this.read = Arrays.stream(columns).mapToObj(shard::column).toList();
+                this.combinations = EntryVerdicts.combinations(read);
+            }
+
+            void reach(int rows) {
+                long before = reachedRows.getAndAdd(rows);
+                long enough = shard.size() / WORTH_EVALUATING_ALL;
+                if (combinations <= enough && before <= combinations && before + rows > combinations) {
+                    verdicts = unlessItRaises(() -> withCompiled(compiled -> new EntryVerdicts(read, compiled)));
+                }
+                if (before <= enough && before + rows > enough) {
+                    passing = unlessItRaises(() -> {
+                        long[] all = RowSets.all(shard.size());
+                        keep(all, () -> {});
+                        return all;
+                    });
+                }
+            }
+
+            void keep(long[] bits, Runnable stopIfCancelled) {
+                long[] known = passing;
+                if (known != null) {
+                    Arrays.setAll(bits, at -> bits[at] & known[at]);
+                    return;
+                }
+                int[] rows = new int[2 * BATCH_ROWS];
+                for (int from = 0, to = 0; from < shard.size(); from = to) {
+                    stopIfCancelled.run();
+                    int count = 0;
+                    for (; to < shard.size() && count < BATCH_ROWS; to += BATCH_ROWS) {
+                        count = RowSets.append(bits, to, Math.min(shard.size(), to + BATCH_ROWS), rows, count);
+                    }
+                    Arrays.fill(bits, from / Long.SIZE, Math.min(bits.length, to / Long.SIZE), 0);
+                    for (int i = 0, kept = keep(rows, count); i < kept; i++) {
+                        RowSets.add(bits, rows[i]);
+                    }
+                }
+            }
+
+            int keep(int[] rows, int count) {
+                long[] known = passing;
+                if (known == null) {
+                    return verdicts != null ? verdicts.keep(rows, count) : evaluate(rows, count);
+                }
+                int kept = 0;
+                for (int i = 0; i < count; i++) {
+                    int row = rows[i];
+                    rows[kept] = row;
+                    kept += (int) (known[row >>> 6] >>> row & 1);
+                }
+                return kept;
+            }
+
+            /** In batches, since a key may have any number of rows, and their strings are copied. */
+            private int evaluate(int[] rows, int count) {
+                return withCompiled(compiled -> {
+                    int kept = 0;
+                    for (int from = 0; from < count; from += BATCH_ROWS) {
+                        int batch = Math.min(BATCH_ROWS, count - from);
+                        IntPredicate test = compiled.apply(shard.gather(columns, rows, from, batch));
+                        for (int i = 0; i < batch; i++) {
+                            rows[kept] = rows[from + i];
+                            kept += test.test(i) ? 1 : 0;
+                        }
+                    }
+                    return kept;
+                });
+            }
+        }
+    }
+
+    /** Null if it does. The host's code may throw checked exceptions without declaring them. */
+    private static <T> T unlessItRaises(Supplier<T> evaluation) {
+        try {
+            return evaluation.get();
+        } catch (Exception raised) {
+            return null;
         }
     }
 }

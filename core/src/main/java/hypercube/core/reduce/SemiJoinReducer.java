@@ -5,7 +5,6 @@ import hypercube.core.exchange.PeerExchange;
 import hypercube.core.exchange.PriorityThreadPool;
 import hypercube.core.layout.LocalLayout;
 import hypercube.core.tile.ColumnarRows;
-import hypercube.core.tile.WordColumn;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -98,8 +97,8 @@ public final class SemiJoinReducer {
         var keyed = reduction.tables.shard(reduction.plan.atoms().get(atom).table(), copy, place);
         int[] rows = reduction.survivors(place, new AtomCopy(atom, copy));
         return IntStream.iterate(0, from -> from < rows.length, from -> from + CHUNK_ROWS)
-                .mapToObj(from ->
-                        withOwnHeaps(keyed.gather(columns, rows, from, Math.min(CHUNK_ROWS, rows.length - from))))
+                .mapToObj(from -> reduction.tables.reading(
+                        () -> keyed.gather(columns, rows, from, Math.min(CHUNK_ROWS, rows.length - from))))
                 .iterator();
     }
 
@@ -114,14 +113,6 @@ public final class SemiJoinReducer {
             throw new NoSuchElementException("Reduction %d has been released".formatted(id));
         }
         return reduction;
-    }
-
-    private static ColumnarRows withOwnHeaps(ColumnarRows rows) {
-        int[] all = IntStream.range(0, rows.size()).toArray();
-        var columns = Stream.of(rows.columns())
-                .map(column -> column.heap() == null ? column : column.gather(all, all.length))
-                .toArray(WordColumn[]::new);
-        return new ColumnarRows(rows.size(), columns);
     }
 
     private final class Reduction {
@@ -231,11 +222,13 @@ public final class SemiJoinReducer {
             return awaitMemory(pass)
                     .thenCompose(any -> threads.forEach(shards.length, place -> {
                         var sent = new PassCounts(0);
-                        shards[place].receive(before, messages);
-                        PassCounts counts = shards[place].run(pass, (message, member) -> {
-                            sent.filterBytes += message.length;
-                            sent.networkBytes += member == exchange.self() ? 0 : message.length;
-                            exchange.post(member, step, message);
+                        PassCounts counts = tables.reading(() -> {
+                            shards[place].receive(before, messages);
+                            return shards[place].run(pass, (message, member) -> {
+                                sent.filterBytes += message.length;
+                                sent.networkBytes += member == exchange.self() ? 0 : message.length;
+                                exchange.post(member, step, message);
+                            });
                         });
                         counts.filterBytes = sent.filterBytes;
                         counts.networkBytes = sent.networkBytes;

@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import hypercube.core.exchange.PriorityThreadPool;
 import hypercube.core.layout.LayoutBuilder;
+import hypercube.core.layout.LayoutStorage;
 import hypercube.core.layout.LocalLayout;
 import hypercube.core.layout.LocalLayout.TableSummary;
+import hypercube.core.layout.ScratchFolder;
 import hypercube.core.layout.ShardAssignment;
 import hypercube.core.tile.ColumnarRows;
 import java.util.ArrayList;
@@ -27,6 +29,8 @@ final class InMemoryMembers implements AutoCloseable {
     private final RandomLayout layout;
     private final ShardAssignment assignment;
     private final PriorityThreadPool pool = new PriorityThreadPool(3, Thread::new);
+    private final ScratchFolder scratch;
+    private final List<LayoutStorage> storages = new ArrayList<>();
     private final List<LocalLayout> parts;
 
     /** By table and member. */
@@ -52,6 +56,8 @@ final class InMemoryMembers implements AutoCloseable {
         List<int[]> scanners = layout.tables().stream()
                 .map(table -> random.ints(table.splits(), 0, members).toArray())
                 .toList();
+        // With one member it is all on the heap, and with more, less and less of it.
+        this.scratch = new ScratchFolder(members == 1 ? Long.MAX_VALUE : 400 * layout.rows() / members / members);
         int lasting = random.nextInt(1, layout.tables().size() + 1);
         this.parts = build(0, lasting, scanners);
         this.temporary = IntStream.range(lasting, layout.tables().size())
@@ -93,6 +99,7 @@ final class InMemoryMembers implements AutoCloseable {
     public void close() {
         network.close();
         pool.close();
+        storages.forEach(LayoutStorage::close);
     }
 
     /** By member, a layout of the tables in this range. */
@@ -100,7 +107,10 @@ final class InMemoryMembers implements AutoCloseable {
         var spec = layout.spec().withTables(layout.spec().tables().subList(from, to));
         return onEach(member -> {
                     var scans = new Scans(member, layout.tables().subList(from, to), scanners.subList(from, to));
-                    return new LayoutBuilder(-1 - from, spec, assignment, network.exchanges.get(member), pool, scans)
+                    var storage = new LayoutStorage(scratch);
+                    storages.add(storage);
+                    return new LayoutBuilder(
+                                    -1 - from, spec, assignment, network.exchanges.get(member), pool, storage, scans)
                             .build();
                 })
                 .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)

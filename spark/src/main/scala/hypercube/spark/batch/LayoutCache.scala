@@ -4,6 +4,7 @@ import java.util.WeakHashMap
 import java.util.concurrent.locks.ReentrantLock
 
 import hypercube.spark.driver.{DriverRuntime, HypercubeConf}
+import hypercube.spark.executor.ExecutorRuntime
 import hypercube.spark.recognise.TableSnapshot
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.classic.SparkSession
@@ -12,15 +13,19 @@ import org.apache.spark.sql.classic.SparkSession
  * The executors that a layout can reckon with.
  *
  * @param executorBytes the memory that Spark manages on the smallest
+ * @param scratchBytes what their disks have free
  */
-private final case class ClusterSize(executors: Int, cores: Int, executorBytes: Long) {
+private final case class ClusterSize(executors: Int, cores: Int, executorBytes: Long, scratchBytes: Long) {
   def bytesPerCore: Long = executorBytes * executors / cores
 
-  /** What layouts may take, so that they would still fit without one executor. The rest is for cells and for Spark. */
-  def layoutBytes: Long = (0.55 * executorBytes * (if (executors > 2) executors - 1 else 1)).toLong
+  /** What layouts may have of the heaps, even without one executor. The rest is for cells and for Spark. */
+  def heapBytes: Long = ExecutorRuntime.layoutBytes(executorBytes) * (if (executors > 2) executors - 1 else 1)
+
+  /** What they may take with their files. Rows that wait while a copy is built need the disks too, and so do rounds. */
+  def layoutBytes: Long = heapBytes + scratchBytes / 3
 
   /** Reductions work in the part of the heap that Spark leaves to its users, which is two thirds of what it manages. */
-  def workingBytes: Long = layoutBytes / 2
+  def workingBytes: Long = heapBytes / 2
 }
 
 /** A driver's layouts, and the batches that want them. */
@@ -28,7 +33,7 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
   private val batches = new WeakHashMap[SparkSession, Batch]
   private val designing = new ReentrantLock
   @volatile private var layouts = List.empty[ClusterLayout]
-  @volatile private var capacityBytes = 0L
+  @volatile private var capacity = ClusterSize(1, 1, 0, 0)
 
   def batchOf(session: SparkSession): Option[Batch] = batches.synchronized(Option(batches.get(session)))
 
@@ -49,7 +54,7 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
     designing.lockInterruptibly()
     try {
       val cluster = clusterSize
-      capacityBytes = cluster.layoutBytes
+      capacity = cluster
       val layout = findOrDesign(session, wanted, cluster, conf)
       layout.foreach(keep)
       layout
@@ -61,13 +66,14 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
     findOrDesign(session, LayoutDesigner.copies(joins), clusterSize, conf)
 
   /**
-   * Whether the layout has a place in memory. Those that were wanted longest ago make room for it, but none that a query
-   * is using, so that one batch cannot take the layout from under another.
+   * Whether the layout has a place. Those that were wanted longest ago make room for it on the heap, but none that a
+   * query is using, so that one batch cannot take the layout from under another.
    */
   def keep(wanted: ClusterLayout): Boolean = synchronized {
     val (used, idle) = layouts.filter(_ ne wanted).partition(_.isInUse)
     val all = wanted :: used ::: idle
-    val fitting = all.map(_.definition.bytes).scanLeft(0L)(_ + _).tail.count(_ <= capacityBytes)
+    def within(bytes: Long) = all.map(_.definition.bytes).scanLeft(0L)(_ + _).tail.count(_ <= bytes)
+    val fitting = within(capacity.heapBytes).max(within(capacity.layoutBytes).min(1 + used.size))
     val (kept, dropped) = all.splitAt(fitting.min(LayoutCache.MostLayouts).max(1))
     val hasRoom = kept.size > used.size
     if (hasRoom) {
@@ -104,7 +110,11 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
   private def clusterSize: ClusterSize = {
     val memory = runtime.greetExecutors()
     val executors = memory.size.max(1)
-    ClusterSize(executors, runtime.scheduler.slots.max(executors), memory.values.minOption.getOrElse(1L << 30))
+    ClusterSize(
+      executors,
+      runtime.scheduler.slots.max(executors),
+      memory.values.minOption.getOrElse(1L << 30),
+      runtime.freeScratchBytes)
   }
 }
 

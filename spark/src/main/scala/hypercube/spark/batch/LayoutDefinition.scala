@@ -45,11 +45,13 @@ private final case class LaidOutTable(copies: TableCopies, scan: RDD[ColumnarRow
 /**
  * All that it takes to build a layout, as often as need be and on whichever executors there are.
  *
+ * @param heapBytes the most of each executor's heap that it may hold
  * @param workingBytes what reductions may hold beside it
  */
 private final case class LayoutDefinition(
     spec: LayoutSpec,
     tables: Seq[LaidOutTable],
+    heapBytes: Long,
     workingBytes: Long,
     settings: SessionSettings) {
   def rows: Long = tables.map(_.rows).sum
@@ -57,7 +59,7 @@ private final case class LayoutDefinition(
   /** The rows that are moved to build it. */
   def movedRows: Long = tables.map(table => table.rows * table.copies.keys.size).sum
 
-  /** A forecast of the memory that it takes. */
+  /** A forecast of the memory and scratch space that it takes. */
   def bytes: Long = tables.map(_.bytes).sum
 
   def estimate: LayoutEstimate = new LayoutEstimate(movedRows, bytes)

@@ -69,7 +69,12 @@ private object LayoutDesigner {
     val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster)).max)
     val specs = copies.map(_.spec)
     val spec = new LayoutSpec(shards, java.util.List.copyOf(specs.asJava), heavyKeys(tables, cluster, conf))
-    LayoutDefinition(spec, tables, cluster.workingBytes, SessionSettings.of(session))
+    LayoutDefinition(
+      spec,
+      tables,
+      conf.layoutBytes.getOrElse(Long.MaxValue),
+      cluster.workingBytes,
+      SessionSettings.of(session))
   }
 
   /** Each table with each key that the join's variables and lookups have there, once. */

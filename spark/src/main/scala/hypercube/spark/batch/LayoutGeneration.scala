@@ -64,7 +64,7 @@ private final class LayoutGeneration(
     runtime.open(id, this)
     watchExecutors()
     addresses = askAll[PeerAddress](_ => LayoutCommand.Listen)
-    askAll[Unit](member => LayoutCommand.Open(member, addresses, share(definition.bytes, member)))
+    askAll[Unit](member => LayoutCommand.Open(member, addresses, definition.heapBytes))
     val scans = definition.tables.map(table => scansOf(table.copies, table.scan))
     val built = askAll[BuiltLayout] { member =>
       LayoutCommand.Build(definition.spec, scans.map(_(member)), definition.workingBytes, definition.settings)
@@ -86,11 +86,11 @@ private final class LayoutGeneration(
   def takeCost(): Option[LayoutCost] = unreportedCost.getAndSet(None)
 
   /** Lays out one more table, until it is dropped. A failure drops it. Gives its number, and what it is to come. */
-  def add(copies: TableCopies, rows: RDD[ColumnarRows], forecastBytes: Long): (Int, CompletableFuture[AddedTable]) = {
+  def add(copies: TableCopies, rows: RDD[ColumnarRows]): (Int, CompletableFuture[AddedTable]) = {
     val table = runtime.scheduler.newShuffleId()
     accounted.synchronized(accounted += table)
     val replies = scansOf(copies, rows).zipWithIndex.map { case (scan, member) =>
-      ask[BuiltLayout](member, LayoutCommand.AddTable(table, copies.spec, scan, share(forecastBytes, member)))
+      ask[BuiltLayout](member, LayoutCommand.AddTable(table, copies.spec, scan))
     }
     val outcome = CompletableFuture.allOf(replies: _*).thenApply[AddedTable] { _ =>
       val built = replies.map(_.join())
@@ -154,7 +154,7 @@ private final class LayoutGeneration(
 
   /** Tells the driver of memory that cells cannot have, unless that part has been dropped meanwhile. */
   private def account(part: Int, built: Seq[BuiltLayout]): Unit = accounted.synchronized {
-    if (accounted(part)) runtime.setLayoutBytes(part, executors.zip(built.map(_.bytes)).toMap)
+    if (accounted(part)) runtime.setLayoutBytes(part, executors.zip(built.map(_.heapBytes)).toMap)
   }
 
   private def forget(part: Int): Unit = accounted.synchronized {
@@ -162,8 +162,6 @@ private final class LayoutGeneration(
   }
 
   private def leaderOf(reduction: Long): Int = (reduction % executors.size).toInt
-
-  private def share(bytes: Long, member: Int): Long = bytes / assignment.shards * assignment.count(member)
 
   private def askAll[T](command: Int => LayoutCommand): Seq[T] = {
     val replies = executors.indices.map(member => ask[T](member, command(member)))

@@ -35,7 +35,7 @@ private final class TemporaryTable(
   def on(generation: LayoutGeneration): CompletableFuture[AddedTable] = synchronized {
     added.filterInPlace { case (known, (_, table)) => !known.isLost && !table.isCompletedExceptionally }
     if (users == 0) CompletableFuture.failedFuture(new CancellationException("The query has ended"))
-    else added.getOrElseUpdate(generation, generation.add(copies, rows, forecastBytes))._2.copy()
+    else added.getOrElseUpdate(generation, generation.add(copies, rows))._2.copy()
   }
 
   private def leave(): Unit = synchronized {

@@ -19,8 +19,7 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   private[driver] val traffic = new Traffic
   private[driver] val procession = new Procession(scheduler)
   private[driver] val slowExecutors = new SlowExecutorTracker(scheduler)
-  private[driver] val scratch = new ScratchBudget(() =>
-    askAll(ExecutorCommand.MeasureDisk, 1.second).map(MessageSerializer.read[FreeSpace]))
+  private[driver] val scratch = new ScratchBudget(() => freeSpace)
 
   private val handlers = new ConcurrentHashMap[Int, WeakReference[RequestHandler]]().asScala
   private val layoutBytes = new ConcurrentHashMap[Int, Map[String, Long]]().asScala
@@ -32,6 +31,12 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   /** What the cells on each of those may hold, beside its layouts. */
   def memoryForCells: Map[String, Long] = executorMemory.transform { (executor, bytes) =>
     ExecutorRuntime.cellBytes(bytes - layoutBytes.values.flatMap(_.get(executor)).sum)
+  }
+
+  /** What the executors' disks have free, if each is to take as much as the fullest can. */
+  def freeScratchBytes: Long = {
+    val disks = freeSpace.groupMapReduce(_.disk)(_.bytes)(_ min _).values
+    disks.minOption.getOrElse(0L) * disks.size
   }
 
   /** @param bytes by executor, or empty once the layout is gone */
@@ -86,6 +91,9 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
     handlers.filterInPlace((_, known) => known.get != null)
     handlers(round) = new WeakReference(handler)
   }
+
+  private def freeSpace: Seq[FreeSpace] =
+    askAll(ExecutorCommand.MeasureDisk, 1.second).map(MessageSerializer.read[FreeSpace])
 
   private def answer(bytes: Array[Byte]): Future[Array[Byte]] = {
     implicit val sameThread: ExecutionContext = ExecutionContext.parasitic

@@ -10,6 +10,7 @@ final case class HypercubeConf(
     reduce: Boolean,
     share: Boolean,
     shards: Option[Int],
+    layoutBytes: Option[Long],
     cellBytes: Option[Long],
     blockRows: Int,
     slices: Option[Int],

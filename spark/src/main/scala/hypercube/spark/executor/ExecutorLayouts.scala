@@ -77,7 +77,11 @@ private final class ExecutorLayouts(
       Future(if (env.executorId == "driver") PeerAddress(env.executorId, "", 0) else peers.address)(
         runtime.waitingThreads)
     case open: LayoutCommand.Open =>
-      val member = new LayoutMember(open, pool, memory, peers.ask(_, generation, isRequest = false, _))
+      val member = new LayoutMember(
+        open,
+        pool,
+        new LayoutSpace(memory.capped(open.heapBytes), runtime.storage),
+        peers.ask(_, generation, isRequest = false, _))
       members(generation) = member
       member.exchange.broken.whenCompleteAsync(
         (_, failure) => if (members.contains(generation)) reportBroken(generation, member, failure),

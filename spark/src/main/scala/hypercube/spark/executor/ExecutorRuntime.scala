@@ -41,7 +41,11 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
 
   private[executor] val buffers = new ShuffleBuffers(managed.capped(ExecutorStorage.poolBytes(env) / 8), cores)
 
-  private[executor] val layouts = new ExecutorLayouts(env, this, managed, daemons("layout"))
+  private[executor] val layouts = new ExecutorLayouts(
+    env,
+    this,
+    managed.capped(ExecutorRuntime.layoutBytes(ExecutorStorage.poolBytes(env))),
+    daemons("layout"))
 
   /** It takes commands as soon as it exists, so it comes last. */
   private val rpc = new RpcEndpoints.Executor(env, command => handle(MessageSerializer.read[ExecutorCommand](command)))
@@ -150,4 +154,7 @@ object ExecutorRuntime {
 
   /** How much of an executor's managed memory its cells may hold. */
   def cellBytes(poolBytes: Long): Long = poolBytes / 4 * 3
+
+  /** How much of it its layouts may hold. The rest of them is in scratch files. */
+  def layoutBytes(poolBytes: Long): Long = poolBytes / 20 * 11
 }

@@ -6,9 +6,8 @@ import java.util.function.Consumer
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.exchange.{PeerExchange, PriorityThreadPool}
-import hypercube.core.layout.{LayoutBuilder, LocalLayout, ShardAssignment}
+import hypercube.core.layout.{LayoutBuilder, LayoutStorage, LocalLayout, ShardAssignment}
 import hypercube.core.reduce.{ReductionResult, SemiJoinReducer}
-import hypercube.core.shuffle.MemoryBudget
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.{KeyWords, SessionSettings}
 import org.apache.commons.lang3.exception.ExceptionUtils
@@ -24,12 +23,12 @@ import org.apache.spark.sql.hypercube.{DetachedTask, PeerAddress}
 private final class LayoutMember(
     open: LayoutCommand.Open,
     pool: PriorityThreadPool,
-    memory: MemoryBudget,
+    space: LayoutSpace,
     send: (PeerAddress, Array[Byte]) => CompletableFuture[_])
     extends PeerExchange.Host {
   val exchange = new PeerExchange(open.self, open.members.size, this)
 
-  private val reserved = new LayoutReservation(memory, open.reservedBytes)
+  private val storage = new LayoutStorage(space)
   private val added = new ConcurrentHashMap[Int, LayoutMember.AddedTable]().asScala
   private val reducer = new CompletableFuture[SemiJoinReducer]
   @volatile private var base: LayoutCommand.Build = _
@@ -62,8 +61,10 @@ private final class LayoutMember(
   def build(command: LayoutCommand.Build): CompletableFuture[BuiltLayout] = {
     base = command
     val scans = new LayoutMember.Scans(command.tables, command.settings)
-    build(new LayoutBuilder(LayoutMember.BaseOperation, command.spec, assignment, exchange, pool, scans), reserved) {
-      layout => reducer.complete(new SemiJoinReducer(layout, command.workingBytes, exchange, pool))
+    build(
+      new LayoutBuilder(LayoutMember.BaseOperation, command.spec, assignment, exchange, pool, storage, scans),
+      storage) { layout =>
+      reducer.complete(new SemiJoinReducer(layout, command.workingBytes, exchange, pool))
     }.whenComplete((_, failure) => if (failure != null) exchange.close(failure))
   }
 
@@ -71,17 +72,18 @@ private final class LayoutMember(
   def add(command: LayoutCommand.AddTable): CompletableFuture[BuiltLayout] = {
     val spec = base.spec.withTables(java.util.List.of(command.table))
     val scans = new LayoutMember.Scans(Seq(command.scan), base.settings)
-    val builder = new LayoutBuilder(LayoutMember.operationOf(command.id), spec, assignment, exchange, pool, scans)
-    val table = new LayoutMember.AddedTable(builder, new LayoutReservation(memory, command.reservedBytes))
+    val own = new LayoutStorage(space)
+    val builder = new LayoutBuilder(LayoutMember.operationOf(command.id), spec, assignment, exchange, pool, own, scans)
+    val table = new LayoutMember.AddedTable(builder, own)
     added(command.id) = table
-    build(builder, table.reserved)(layout => table.layout = Some(layout))
+    build(builder, own)(layout => table.layout = Some(layout))
   }
 
   def drop(id: Int): Unit = {
     val cause = new CancellationException("The table has been dropped")
     for (table <- added.remove(id)) {
       table.builder.stop(cause)
-      table.reserved.close()
+      table.storage.close()
     }
     exchange.abandon(LayoutMember.operationOf(id), cause)
   }
@@ -106,19 +108,17 @@ private final class LayoutMember(
     exchange.close(cause)
     reducer.completeExceptionally(cause)
     added.keys.foreach(drop)
-    reserved.close()
+    storage.close()
   }
 
   private def assignment = new ShardAssignment(base.spec.shards, open.members.size)
 
-  /** The forecast that was reserved gives way to what the tables really take. */
-  private def build(builder: LayoutBuilder, reserved: LayoutReservation)(keep: LocalLayout => Unit) =
+  private def build(builder: LayoutBuilder, storage: LayoutStorage)(keep: LocalLayout => Unit) =
     builder.build().thenApply[BuiltLayout] { layout =>
-      reserved.resize(layout.bytes)
       keep(layout)
       val tables = 0 until layout.spec.tables.size
       val samples = tables.map(layout.sample(_, LayoutMember.SampledRows).asScala.toVector)
-      BuiltLayout(tables.map(layout.summary), samples, layout.bytes, builder.networkBytes)
+      BuiltLayout(tables.map(layout.summary), samples, layout.bytes, storage.heapBytes, builder.networkBytes)
     }
 }
 
@@ -129,7 +129,7 @@ private object LayoutMember {
 
   private def operationOf(addedTable: Int): Long = BaseOperation - 1 - addedTable
 
-  private final class AddedTable(val builder: LayoutBuilder, val reserved: LayoutReservation) {
+  private final class AddedTable(val builder: LayoutBuilder, val storage: LayoutStorage) {
     @volatile var layout: Option[LocalLayout] = None
   }
 

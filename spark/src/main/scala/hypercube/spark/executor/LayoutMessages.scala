@@ -14,16 +14,19 @@ object LayoutCommand {
   /** Answered with the executor's [[PeerAddress]]. */
   case object Listen extends LayoutCommand
 
-  /** Makes the executor a member. Every member must have answered before any is told to build. */
-  final case class Open(self: Int, members: Seq[PeerAddress], reservedBytes: Long) extends LayoutCommand
+  /**
+   * Makes the executor a member. Every member must have answered before any is told to build.
+   *
+   * @param heapBytes the most of its heap that the layout may hold
+   */
+  final case class Open(self: Int, members: Seq[PeerAddress], heapBytes: Long) extends LayoutCommand
 
   /** Answered with a [[BuiltLayout]]. */
   final case class Build(spec: LayoutSpec, tables: Seq[TableScan], workingBytes: Long, settings: SessionSettings)
       extends LayoutCommand
 
   /** Goes to every member, and lays out one more table for a query. Answered with a [[BuiltLayout]] of that alone. */
-  final case class AddTable(id: Int, table: LayoutSpec.Table, scan: TableScan, reservedBytes: Long)
-      extends LayoutCommand
+  final case class AddTable(id: Int, table: LayoutSpec.Table, scan: TableScan) extends LayoutCommand
 
   /** Goes to every member. It also stops a table that is still being laid out. */
   final case class DropTable(id: Int) extends LayoutCommand
@@ -53,11 +56,15 @@ object LayoutCommand {
  */
 final case class TableScan(rdd: Array[Byte], splits: Map[Int, Array[Byte]], keys: Seq[Expression])
 
-/** @param samples by table, blocks of a few of its rows */
+/**
+ * @param samples by table, blocks of a few of its rows
+ * @param heapBytes the part of its bytes that is not in files
+ */
 final case class BuiltLayout(
     tables: Seq[LocalLayout.TableSummary],
     samples: Seq[Seq[Array[Byte]]],
     bytes: Long,
+    heapBytes: Long,
     networkBytes: Long)
 
 /**

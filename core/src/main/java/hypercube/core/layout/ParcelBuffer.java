@@ -1,0 +1,79 @@
+package hypercube.core.layout;
+
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.FileInputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The rows that have arrived for a shard that has yet to be built. They wait on the heap if the storage grants it, and
+ * otherwise in a file. Any thread may call it, within {@link LayoutStorage#using}.
+ */
+final class ParcelBuffer {
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    private final LayoutStorage storage;
+    private List<byte[]> onHeap = new ArrayList<>();
+    private long heapBytes;
+    private Path path;
+    private DataOutputStream file;
+    private int inFile;
+
+    ParcelBuffer(LayoutStorage storage) {
+        this.storage = storage;
+    }
+
+    synchronized void add(byte[] parcel) {
+        if (storage.tryReserve(parcel.length)) {
+            onHeap.add(parcel);
+            heapBytes += parcel.length;
+            return;
+        }
+        try {
+            if (path == null) {
+                path = storage.newFile(this::closeFile);
+                file = new DataOutputStream(
+                        new BufferedOutputStream(new FileOutputStream(path.toFile()), BUFFER_BYTES));
+            }
+            file.writeInt(parcel.length);
+            file.write(parcel);
+            inFile++;
+        } catch (IOException cause) {
+            throw LayoutStorage.failure(path, cause);
+        }
+    }
+
+    /** All the parcels, in no particular order. The buffer keeps nothing, and must not be used again. */
+    synchronized List<byte[]> drain() {
+        List<byte[]> parcels = onHeap;
+        onHeap = null;
+        storage.release(heapBytes);
+        if (path == null) {
+            return parcels;
+        }
+        try (var in = new DataInputStream(new BufferedInputStream(new FileInputStream(path.toFile()), BUFFER_BYTES))) {
+            closeFile();
+            for (int parcel = 0; parcel < inFile; parcel++) {
+                byte[] bytes = new byte[in.readInt()];
+                in.readFully(bytes);
+                parcels.add(bytes);
+            }
+        } catch (IOException cause) {
+            throw LayoutStorage.failure(path, cause);
+        }
+        storage.delete(path);
+        return parcels;
+    }
+
+    private synchronized void closeFile() throws IOException {
+        try (var closing = file) {
+            file = null;
+        }
+    }
+}

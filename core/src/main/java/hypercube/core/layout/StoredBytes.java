@@ -1,0 +1,57 @@
+package hypercube.core.layout;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * An array of a shard. It is made on the heap, and {@link LayoutStorage} may move it to a mapped file before anybody else
+ * sees it. Every read is checked against its bounds in either place.
+ */
+final class StoredBytes {
+    static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private final int length;
+    private byte[] onHeap;
+    private ByteBuffer mapped;
+
+    StoredBytes(byte[] bytes) {
+        this.length = bytes.length;
+        this.onHeap = bytes;
+    }
+
+    static StoredBytes ofWords(long[] words) {
+        var bytes = ByteBuffer.allocate(Math.multiplyExact(words.length, Long.BYTES));
+        bytes.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().put(words);
+        return new StoredBytes(bytes.array());
+    }
+
+    int length() {
+        return length;
+    }
+
+    /** The eight bytes from this offset on, the least significant first. */
+    long word(int offset) {
+        return onHeap != null ? (long) WORD.get(onHeap, offset) : mapped.getLong(offset);
+    }
+
+    void copy(int offset, byte[] to, int at, int count) {
+        if (onHeap != null) {
+            System.arraycopy(onHeap, offset, to, at, count);
+        } else {
+            mapped.get(offset, to, at, count);
+        }
+    }
+
+    /** For an array that has not been moved. */
+    byte[] onHeap() {
+        return onHeap;
+    }
+
+    /** @param copy has the same bytes */
+    void moveTo(ByteBuffer copy) {
+        mapped = copy.order(ByteOrder.LITTLE_ENDIAN);
+        onHeap = null;
+    }
+}
