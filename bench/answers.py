@@ -42,10 +42,6 @@ class KeptAnswers:
             self._save(sql, costs)
         return costs[cores]
 
-    def least_cpu_seconds(self, sql):
-        """DuckDB's CPU time on whichever number of cores needed least, or None if the query was never timed."""
-        return min((cost.cpu_seconds for cost in self._costs(sql).values()), default=None)
-
     def check(self, sql, result):
         """Whether the Parquet files in the folder `result` hold the answer, as a multiset. If not, prints why."""
         self.keep(sql)

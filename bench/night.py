@@ -15,6 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import cpu_each
 import engine
 import machine
 import night_folder
@@ -31,6 +32,7 @@ def add_options(parser):
     parser.add_argument("--kill", nargs="+", choices=machine.VICTIMS, default=[], help="whose machine dies halfway")
     parser.add_argument("--no-calm", action="store_true", help="with --kill, leave out the nights without a kill")
     parser.add_argument("--unshared", action="store_true", help="also time the night with --no-share")
+    parser.add_argument("--cpu-each", action="store_true", help="also hold each query's CPU time against DuckDB's")
     parser.add_argument("--no-pairwise", action="store_true", help="leave Spark's own joins out")
     parser.add_argument("--pairwise-runs", type=int, help="if fewer than --runs")
     parser.add_argument("--pairwise-sample", type=int, metavar="N", help="time --pairwise on the first N queries only")
@@ -43,6 +45,8 @@ Timing = collections.namedtuple("Timing", "seconds rows")
 
 
 def measure(options, record):
+    if options.cpu_each and (options.machines or options.connect or options.home or options.no_check):
+        sys.exit("--cpu-each needs DuckDB, and an embedded store of its own.")
     with engine.opened(options) as system:
         nights = Nights(system, options, record)
         ours = alternate(nights, options) if options.kill else {"night": nights.time("night")}
@@ -60,10 +64,15 @@ def measure(options, record):
             record.ratio("time / unshared", main.seconds, nights.time("unshared", "--no-share", victim=victim).seconds)
         if not options.no_pairwise:
             compare_with_pairwise(nights, main, victim, options, record)
+        if options.cpu_each:
+            folder = record.folder / f"batch-{options.queries}"
+            cpu_seconds = cpu_each.measure(system, folder, record)
     if not options.no_check:  # Only now, when the engine has left the cores and the memory to DuckDB.
         queries, seconds = yardstick.time_duckdb(record.answers, options)
         record.figure(f"DuckDB on {engine.cores()} cores, {queries} queries: {seconds:.1f} s")
         record.ratio(f"time of {options.queries} queries / DuckDB's of {queries}", main.seconds, [seconds])
+    if options.cpu_each:
+        cpu_each.compare(cpu_seconds, folder, record)
 
 
 def alternate(nights, options):
