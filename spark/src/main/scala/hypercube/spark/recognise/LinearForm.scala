@@ -1,11 +1,10 @@
 package hypercube.spark.recognise
 
-import java.time.ZoneId
+import java.util.Locale
 
 import hypercube.core.query.Measure
 import hypercube.spark.codegen.WordTypes
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.CalendarInterval
 
@@ -52,7 +51,7 @@ private[spark] final case class LinearForm(terms: Map[Expression, LinearTerm], c
   }
 
   /** Small enough that no value that bounds apply to makes even a float overflow. */
-  private def isModest: Boolean = constant.abs < Measure.TAME && terms.forall { case (term, weight) =>
+  private def isModest: Boolean = constant.abs + error < Measure.TAME && terms.forall { case (term, weight) =>
     val largest = term.dataType match {
       case decimal: DecimalType => math.pow(10, decimal.precision.toDouble).max(Measure.TAME)
       case _ => Measure.TAME
@@ -65,6 +64,13 @@ private[spark] object LinearForm {
   private val Rounding = 2e-15
   private val Day = 86400e6
   private val MonthDays = 30.436875
+
+  /** In microseconds. */
+  private val EvenUnits =
+    Map("MILLISECOND" -> 1e3, "SECOND" -> 1e6, "MINUTE" -> 60e6, "HOUR" -> 3600e6, "DAY" -> Day, "WEEK" -> 7 * Day)
+
+  /** The longest that each can be. */
+  private val Periods = EvenUnits ++ Map("MONTH" -> 31 * Day, "QUARTER" -> 92 * Day, "YEAR" -> 366 * Day)
 
   def number(value: Double): LinearForm = LinearForm(Map.empty, value, 0).blurred(Rounding, 0)
 
@@ -113,9 +119,25 @@ private[spark] object LinearForm {
     case SubtractTimestamps(end, start, false, zone) => both(end, start)(_ - _ + shift(start, zone))
     case UnixSeconds(time) => of(time).map(seconds)
     case UnixMicros(time) => of(time)
-    case UnixTimestamp(time, _, zone, _)
-        if time.dataType == TimestampType || isTime(time.dataType) && zone.exists(isUtc) =>
-      of(time).map(seconds)
+    case UnixMillis(time) => of(time).map(micros => floor(micros * 1e-3))
+    case UnixDate(date) => of(date)
+    case unix: UnixTime
+        if isTime(unix.left.dataType) && (unix.left.dataType == TimestampType || isUtc(unix.timeZoneId)) =>
+      of(unix.left).map(seconds)
+    case TimestampAdd(unit, count, start, zone) if constant(count).exists(_.abs < 1e6) =>
+      EvenUnits.get(upper(unit)).flatMap(length => both(start, count)(_ + _ * length + shift(start, zone)))
+    case TimestampDiff(unit, start, end, zone) =>
+      EvenUnits.get(upper(unit)).flatMap { length =>
+        both(end, start)((to, from) => ((to - from + shift(start, zone)) * (1 / length)).blurred(0, 1))
+      }
+    case TruncTimestamp(NonNullLiteral(unit, _), time, zone) =>
+      Periods.get(upper(unit)).flatMap(length => of(time).map(floor(_, length) + shift(time, zone)))
+    case TruncDate(date, NonNullLiteral(unit, _)) =>
+      Periods.get(upper(unit)).flatMap(length => of(date).map(floor(_, length / Day)))
+    case rounding: RoundBase if cannotWrap(rounding.left.dataType) && cannotWrap(rounding.dataType) =>
+      constant(rounding.right).flatMap(scale => of(rounding.left).map(_.blurred(0, math.pow(10, -scale))))
+    case Floor(value) if value.dataType.isInstanceOf[DecimalType] => of(value).map(floor(_))
+    case Ceil(value) if value.dataType.isInstanceOf[DecimalType] => of(value).map(floor(_) + number(1))
     case _ => None
   }
 
@@ -135,14 +157,15 @@ private[spark] object LinearForm {
   }
 
   private def converted(cast: Cast, value: LinearForm): Option[LinearForm] = {
-    def zoned(time: LinearForm) = if (cast.timeZoneId.exists(isUtc)) time else time.blurred(0, Day)
+    def zoned(time: LinearForm) =
+      time + offset(cast.child.dataType, cast.timeZoneId) - offset(cast.dataType, cast.timeZoneId)
     PartialFunction.condOpt((cast.child.dataType, cast.dataType)) {
       case (_: NumericType, to: NumericType) if cannotWrap(to) => value
       case (from: NumericType, to: NumericType) if Cast.canUpCast(from, to) => value
       case (_: NumericType, _: NumericType) if cast.evalMode != EvalMode.LEGACY => value.blurred(0, 1)
       case (from, to) if isTime(from) && isTime(to) => zoned(value)
       case (DateType, to) if isTime(to) => zoned(value * Day)
-      case (from, DateType) if isTime(from) => (zoned(value) * (1 / Day)).blurred(0, 1)
+      case (from, DateType) if isTime(from) => floor(zoned(value) * (1 / Day))
       case (TimestampType, LongType | DoubleType) => seconds(value)
       case (from: DayTimeIntervalType, to: DayTimeIntervalType) if to.endField >= from.endField => value
     }
@@ -157,14 +180,25 @@ private[spark] object LinearForm {
 
   private def isTime(dataType: DataType): Boolean = dataType == TimestampType || dataType == TimestampNTZType
 
-  private def isUtc(zone: String): Boolean = DateTimeUtils.getZoneId(zone).normalized == ZoneId.of("Z")
+  private def isUtc(zone: Option[String]): Boolean = zone.exists(new ZoneOffsets(_).all.forall(_ == 0))
+
+  private def upper(unit: Any): String = unit.toString.toUpperCase(Locale.ROOT)
+
+  /** The value, less up to one step. */
+  private def floor(value: LinearForm, step: Double = 1): LinearForm = value - number(step / 2).blurred(0, step / 2)
 
   private def seconds(micros: LinearForm): LinearForm = (micros * 1e-6).blurred(0, 1)
 
   /** In days. */
   private def months(count: Int): LinearForm = number(count * MonthDays).blurred(0, if (count == 0) 0 else 8)
 
-  /** Calendar arithmetic is done in local time, whose distance from UTC may differ at the two ends. */
+  /** What is added to a time of this type to give local time. */
+  private def offset(dataType: DataType, zone: Option[String]): LinearForm = {
+    val all = if (dataType == TimestampType) zone.fold(Seq(-Day, Day))(new ZoneOffsets(_).all) else Seq(0.0)
+    LinearForm(Map.empty, (all.max + all.min) / 2, (all.max - all.min) / 2)
+  }
+
+  /** Calendar arithmetic is done in local time, whose distance from UTC may change at each of two steps. */
   private def shift(time: Expression, zone: Option[String]): LinearForm =
-    LinearForm(Map.empty, 0, if (time.dataType == TimestampNTZType || zone.exists(isUtc)) 0 else 2 * Day)
+    LinearForm(Map.empty, 0, 4 * offset(time.dataType, zone).error)
 }
