@@ -40,7 +40,8 @@ final class BandSemiJoin {
         this.carriesMasks = carriesMasks;
     }
 
-    void apply(CandidateRows target, CandidateRows source, int keyCount) {
+    /** For each of the target's rows, the bits of its mask that some partner supports. It is valid until the next call. */
+    long[] match(CandidateRows target, CandidateRows source, int keyCount) {
         kept = kept.length < target.count ? new long[target.rows.length] : kept;
         if (target.masks == null) {
             Arrays.fill(kept, 0, target.count, -1);
@@ -74,7 +75,7 @@ final class BandSemiJoin {
                 findPartners(from, to, first, last);
             }
         }
-        target.retain(kept, keyCount);
+        return kept;
     }
 
     /** For the target's rows {@code from..to} and the source's {@code first..last}, which have one key. */

@@ -41,7 +41,8 @@ public final class BatchCostModel {
     /** A block without a cover: its reduction, and the join of all its rows if nothing is likely to thin them. */
     public static double block(ReductionPlan plan, ToDoubleFunction<ReductionPlan.Relation> selectivity) {
         boolean isThinned = !plan.bounds().isEmpty() || plan.startingFraction(selectivity) < UNSELECTIVE;
-        double rows = plan.joinedAtoms().stream()
+        double rows = plan.leadingAtoms()
+                .mapToObj(plan.atoms()::get)
                 .mapToDouble(atom -> atom.tableRows() * selectivity.applyAsDouble(atom))
                 .sum();
         return reduction(plan, selectivity) + (isThinned ? 0 : unreducedJoin(rows));
@@ -58,7 +59,8 @@ public final class BatchCostModel {
     }
 
     private static long largestTableRows(ReductionPlan plan) {
-        return plan.joinedAtoms().stream()
+        return plan.leadingAtoms()
+                .mapToObj(plan.atoms()::get)
                 .mapToLong(ReductionPlan.Relation::tableRows)
                 .max()
                 .orElseThrow();

@@ -21,6 +21,7 @@ final class CandidateRows {
     final int[] ends = new int[BATCH_KEYS];
 
     private final KeyGroups groups;
+    private final int ordinaryRows;
     private final LiveRows live;
     private final RelationFilter filter;
 
@@ -29,6 +30,7 @@ final class CandidateRows {
 
     private int nextRow;
     private int nextGroup;
+    private long nextKey;
 
     /**
      * @param live the rows to take, or null for all
@@ -37,32 +39,51 @@ final class CandidateRows {
     CandidateRows(KeyedShard shard, LiveRows live, RelationFilter filter, boolean hasMasks) {
         this.shard = shard;
         this.groups = shard.groups();
+        this.ordinaryRows = groups.start(groups.ordinary());
         this.live = live;
         this.filter = filter;
         this.masks = hasMasks ? new long[rows.length] : null;
     }
 
-    /** Takes the rows of the next few ordinary keys that have any. Returns how many keys it has put in {@code keys}. */
-    int takeNextKeys(long[] keys) {
-        count = 0;
-        int end = groups.start(groups.ordinary());
+    /**
+     * Takes the rows of the next few ordinary keys at which any of these alternatives has some. Returns how many keys it
+     * has put in {@code keys}.
+     */
+    static int takeNextKeys(CandidateRows[] alternatives, long[] keys) {
+        for (CandidateRows rows : alternatives) {
+            rows.count = 0;
+            rows.advance();
+        }
         int taken = 0;
-        while (taken < BATCH_KEYS && count < BATCH_ROWS && (nextRow = RowSets.next(live.bits, nextRow, end)) < end) {
-            int group = groups.groupOf(nextRow);
-            keys[taken] = groups.key(group);
-            append(nextRow, groups.end(group));
-            nextRow = groups.end(group);
-            ends[taken++] = count;
+        for (int total = 0; taken < BATCH_KEYS && total < BATCH_ROWS; taken++) {
+            boolean hasKey = false;
+            for (CandidateRows rows : alternatives) {
+                if (rows.hasNext() && (!hasKey || rows.nextKey < keys[taken])) {
+                    keys[taken] = rows.nextKey;
+                    hasKey = true;
+                }
+            }
+            if (!hasKey) {
+                break;
+            }
+            total = 0;
+            for (CandidateRows rows : alternatives) {
+                if (rows.hasNext() && rows.nextKey == keys[taken]) {
+                    rows.append(rows.nextRow, rows.nextRow = rows.groups.end(rows.nextGroup));
+                    rows.advance();
+                }
+                total += rows.ends[taken] = rows.count;
+            }
         }
         return taken;
     }
 
-    /** Takes the rows of those keys at which {@code wanted} still has some. The keys ascend from batch to batch. */
-    void take(long[] keys, int keyCount, CandidateRows wanted) {
+    /** Takes the rows of those keys that are wanted. The keys ascend from batch to batch. */
+    void take(long[] keys, int keyCount, boolean[] isWanted) {
         count = 0;
-        for (int key = 0, before = 0; key < keyCount; before = wanted.ends[key++]) {
+        for (int key = 0; key < keyCount; key++) {
             groupEnds[key] = 0;
-            if (wanted.ends[key] > before) {
+            if (isWanted[key]) {
                 nextGroup = groups.seek(keys[key], nextGroup);
                 if (nextGroup < groups.ordinary() && groups.key(nextGroup) == keys[key]) {
                     append(groups.start(nextGroup), groupEnds[key] = groups.end(nextGroup));
@@ -101,6 +122,19 @@ final class CandidateRows {
         if (masks != null) {
             System.arraycopy(kept, 0, masks, 0, left);
         }
+    }
+
+    /** Moves on to the next live row, if it is not at one. */
+    private void advance() {
+        nextRow = RowSets.next(live.bits, nextRow, ordinaryRows);
+        if (hasNext()) {
+            nextGroup = groups.groupOf(nextRow);
+            nextKey = groups.key(nextGroup);
+        }
+    }
+
+    private boolean hasNext() {
+        return nextRow < ordinaryRows;
     }
 
     private void append(int from, int to) {

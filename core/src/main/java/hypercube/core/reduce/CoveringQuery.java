@@ -18,14 +18,14 @@ import java.util.stream.Stream;
  * A reduction that similar queries can all start from, since each of them implies every one of its links, filters and
  * bounds. They share only that filter: no tuple, no error and no right of access.
  *
- * <p>A query's <i>core</i> is its atoms over its largest table. Queries are similar if their cores have the same links,
+ * <p>A query's <i>core</i> is its atoms over its largest table, and their fellow branches in unions, without
+ * those that lookups lead to. Queries are similar if their cores have the same links,
  * and limit the same columns from the same sides. The covering query takes the loosest of each limit.
  */
 public final class CoveringQuery {
     /** Equal for similar queries. */
     record Form(
-            int table,
-            int atoms,
+            List<Integer> tables,
             List<ReductionPlan.Link> links,
             Set<List<Integer>> limits,
             Set<List<Integer>> bounds) {}
@@ -79,18 +79,22 @@ public final class CoveringQuery {
 
     /** For each atom, its number in the core or -1. */
     private static int[] coreAtoms(ReductionPlan plan) {
-        int[] joined = IntStream.range(0, plan.atoms().size())
-                .filter(atom -> !plan.isLookedUp(atom))
-                .toArray();
-        int largest = IntStream.of(joined)
+        int[] leading = plan.leadingAtoms().toArray();
+        int largest = IntStream.of(leading)
                 .mapToObj(plan.atoms()::get)
                 .max(Comparator.comparingLong(Relation::tableRows))
                 .orElseThrow()
                 .table();
-        int[] numbers = IntStream.range(0, plan.atoms().size()).map(atom -> -1).toArray();
-        int count = 0;
-        for (int atom : joined) {
-            numbers[atom] = plan.atoms().get(atom).table() == largest ? count++ : -1;
+        int[] hops = Component.connect(
+                plan.atoms().size(),
+                plan.links().stream().flatMap(link -> link.ends().stream()).toList());
+        Set<Integer> coreHops = IntStream.of(leading)
+                .filter(atom -> plan.atoms().get(atom).table() == largest)
+                .mapToObj(atom -> hops[atom])
+                .collect(Collectors.toSet());
+        int[] numbers = new int[hops.length];
+        for (int atom = 0, count = 0; atom < numbers.length; atom++) {
+            numbers[atom] = coreHops.contains(hops[atom]) ? count++ : -1;
         }
         return numbers;
     }
@@ -99,15 +103,19 @@ public final class CoveringQuery {
         int[] numbers = coreAtoms(plan);
         var atoms = IntStream.range(0, numbers.length)
                 .filter(atom -> numbers[atom] >= 0)
-                .mapToObj(plan.atoms()::get);
+                .mapToObj(plan.atoms()::get)
+                .map(atom -> new Relation(
+                        atom.table(), atom.tableRows(), atom.ranges(), atom.predicates(), Relation.ANY_COPY));
         var links = plan.links().stream()
-                .map(link -> link.atoms().stream()
-                        .filter(rows -> numbers[rows.atom()] >= 0)
-                        .map(rows -> new AtomCopy(numbers[rows.atom()], rows.copy()))
+                .map(link -> link.ends().stream()
+                        .filter(end -> end.stream().allMatch(rows -> numbers[rows.atom()] >= 0))
+                        .map(end -> end.stream()
+                                .map(rows -> new AtomCopy(numbers[rows.atom()], rows.copy()))
+                                .toList())
                         .toList())
-                .filter(link -> link.size() > 1)
+                .filter(ends -> ends.size() > 1)
                 .sorted(Comparator.comparing(List::toString))
-                .map(ReductionPlan.Link::of);
+                .map(ReductionPlan.Link::new);
         var bounds = plan.bounds().stream()
                 .filter(bound ->
                         numbers[bound.low().atom()] >= 0 && numbers[bound.high().atom()] >= 0)
@@ -131,7 +139,7 @@ public final class CoveringQuery {
                                 range.high() < Long.MAX_VALUE ? 1 : 0)))
                 .collect(Collectors.toSet());
         var bounds = core.bounds().stream().map(CoveringQuery::columnsOf).collect(Collectors.toSet());
-        return new Form(core.atoms().get(0).table(), core.atoms().size(), core.links(), limits, bounds);
+        return new Form(core.atoms().stream().map(Relation::table).toList(), core.links(), limits, bounds);
     }
 
     /** The bound's two atoms, as negative numbers, each followed by the columns that its measure reads. */
@@ -181,8 +189,8 @@ public final class CoveringQuery {
 
     /** A greater factor is looser only where it multiplies no negative number. */
     private boolean implies(InequalityBound own, InequalityBound loose) {
-        boolean mayBeNegative =
-                tables.get(form.table()).extent(loose.high().formula()).least() < 0;
+        TableSummary table = tables.get(form.tables().get(loose.high().atom()));
+        boolean mayBeNegative = table.extent(loose.high().formula()).least() < 0;
         return columnsOf(own).equals(columnsOf(loose))
                 && own.low().formula().equals(loose.low().formula())
                 && own.high().formula().equals(loose.high().formula())

@@ -3,13 +3,15 @@ package hypercube.core.reduce;
 import hypercube.core.exchange.ByteReader;
 import hypercube.core.exchange.ByteWriter;
 import hypercube.core.layout.LayoutSpec;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
- * What some shards have after a pass. Every member adds up the same counts, and so plans the same next pass without
- * asking anybody.
+ * What some shards have after a pass, of the sets that it has changed. Every member adds up the same counts, and so plans
+ * the same next pass without asking anybody.
  */
 final class PassCounts {
-    /** What is counted for each atom in each copy. */
+    /** What is counted for an atom in a copy. */
     enum Figure {
         ROWS,
         /** The set bits of the rows' cycle masks. A row without a mask has all of them. */
@@ -18,47 +20,50 @@ final class PassCounts {
         HEAVY_KEYS,
         /** What a sample suggests, in the first copy alone. */
         FILTERED_ROWS,
-        /** The pairs of rows that shared a key when the atom last led a revision. */
-        MATCHING_PAIRS
+        /** The distinct keys that are not heavy, before any filter. */
+        TABLE_KEYS
     }
 
-    private static final int FIGURES = Figure.values().length;
+    /** One more, for what is counted by operation. */
+    private static final int FIGURES = Figure.values().length + 1;
 
-    private final long[] counts;
+    private final Map<Integer, Long> counts = new HashMap<>();
     long filterBytes;
     long networkBytes;
 
     /** Of all passes so far. It is only reported, and nothing is planned by it. */
     long cpuNanos;
 
-    PassCounts(int atoms) {
-        counts = new long[atoms * LayoutSpec.MOST_COPIES * FIGURES];
-    }
-
     long get(AtomCopy rows, Figure figure) {
-        return counts[index(rows, figure)];
+        return counts.getOrDefault(index(rows, figure), 0L);
     }
 
     void set(AtomCopy rows, Figure figure, long count) {
-        counts[index(rows, figure)] = count;
+        counts.put(index(rows, figure), count);
+    }
+
+    /** The pairs of rows that shared a key in a revision, by its place in the pass. */
+    long matchingPairs(int operation) {
+        return counts.getOrDefault(pairsIndex(operation), 0L);
+    }
+
+    void setMatchingPairs(int operation, long pairs) {
+        counts.put(pairsIndex(operation), pairs);
     }
 
     void add(PassCounts other) {
-        for (int index = 0; index < counts.length; index++) {
-            add(index, other.counts[index]);
-        }
+        other.counts.forEach(this::add);
         filterBytes += other.filterBytes;
         networkBytes += other.networkBytes;
     }
 
-    /** Most counts are 0, and are left out. */
     byte[] encode() {
         var out = new ByteWriter().number(filterBytes).number(networkBytes).number(cpuNanos);
-        for (int index = 0; index < counts.length; index++) {
-            if (counts[index] != 0) {
-                out.number(index + 1).number(counts[index]);
+        counts.forEach((index, count) -> {
+            if (count != 0) {
+                out.number(index + 1).number(count);
             }
-        }
+        });
         return out.number(0).toArray();
     }
 
@@ -73,10 +78,14 @@ final class PassCounts {
     }
 
     private void add(int index, long count) {
-        counts[index] = index % FIGURES == Figure.HEAVY_KEYS.ordinal() ? counts[index] | count : counts[index] + count;
+        counts.merge(index, count, index % FIGURES == Figure.HEAVY_KEYS.ordinal() ? (a, b) -> a | b : Long::sum);
     }
 
     private static int index(AtomCopy rows, Figure figure) {
         return (rows.atom() * LayoutSpec.MOST_COPIES + rows.copy()) * FIGURES + figure.ordinal();
+    }
+
+    private static int pairsIndex(int operation) {
+        return (operation + 1) * FIGURES - 1;
     }
 }

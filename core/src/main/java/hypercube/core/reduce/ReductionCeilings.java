@@ -2,7 +2,6 @@ package hypercube.core.reduce;
 
 import hypercube.core.report.ReductionFigures;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Bounds a reduction before its first pass. The bounds follow from the plan and the tables' sizes alone, so they hold for
@@ -22,18 +21,16 @@ public final class ReductionCeilings {
                 .orElse(own);
     }
 
-    /** A pass has at most one transfer for each copy of an atom that a link or a lookup reads. */
+    /** A pass has at most one transfer for each copy that the plan uses. */
     static ReductionFigures of(ReductionPlan plan, int shards) {
-        long bytesPerPass = Stream.concat(
-                        plan.links().stream().flatMap(link -> link.atoms().stream()),
-                        plan.lookups().stream().flatMap(lookup -> lookup.sources().stream()))
-                .distinct()
+        long bytesPerPass = plan.usedCopies()
                 .mapToLong(rows ->
                         TwinMessages.mostBytes(plan.atoms().get(rows.atom()).tableRows(), shards))
                 .sum();
         long rows = plan.atoms().stream()
                 .mapToLong(ReductionPlan.Relation::tableRows)
                 .sum();
-        return new ReductionFigures(rows, plan.mostPasses(), plan.mostPasses() * bytesPerPass);
+        int passes = plan.mostPasses();
+        return new ReductionFigures(rows, passes, passes * bytesPerPass);
     }
 }

@@ -5,6 +5,8 @@ import hypercube.core.tile.RangeFilter;
 import java.io.Serializable;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What a row must satisfy for a query to need it, as far as a layout can test that. Columns are numbered as in the
@@ -38,11 +40,18 @@ public record ReductionPlan(
 
         /** The atom is only there to thin others. */
         public static final int NEVER_READ = -2;
+
+        /** Equal for atoms whose own filters pass the same rows. */
+        List<?> selection() {
+            return List.of(
+                    table, ranges, predicates.stream().map(RowPredicate::id).toList());
+        }
     }
 
     /**
      * Atoms that share a key. A needed row of any of them has, at each other end, a needed partner in at least one of that
-     * end's atoms: a row with the same key that meets the bounds between the two atoms.
+     * end's atoms: a row with the same key that meets the bounds between the two atoms. Cycle masks rely on these
+     * partners making up a tuple, which has one row for each atom in it and at most one atom of any end.
      *
      * @param ends each lists alternatives, which are the branches of a UNION ALL
      */
@@ -84,17 +93,53 @@ public record ReductionPlan(
         return new ReductionPlan(atoms, links, lookups, bounds, other, limits);
     }
 
-    /** The atoms without those of the lookups. */
-    List<Relation> joinedAtoms() {
-        return atoms.subList(0, atoms.size() - lookups.size());
+    /** The atoms of the components that no lookup leads to. */
+    IntStream leadingAtoms() {
+        return Component.of(this).stream()
+                .filter(component -> component.lookups().isEmpty())
+                .flatMap(component -> component.atoms().stream())
+                .mapToInt(Integer::intValue)
+                .sorted();
     }
 
-    /** The part of its table that the most selective atom has. */
+    /** The part of its table that the most selective of the leading atoms has. */
     double startingFraction(ToDoubleFunction<Relation> selectivity) {
-        return joinedAtoms().stream().mapToDouble(selectivity).min().orElseThrow();
+        return leadingAtoms()
+                .mapToObj(atoms::get)
+                .mapToDouble(selectivity)
+                .min()
+                .orElseThrow();
     }
 
-    boolean isLookedUp(int atom) {
-        return lookups.stream().anyMatch(lookup -> lookup.target().atom() == atom);
+    /** The copies that links and lookups name, and those in which survivors must be left. */
+    Stream<AtomCopy> usedCopies() {
+        Stream<AtomCopy> read = IntStream.range(0, atoms.size())
+                .filter(atom -> atoms.get(atom).readCopy() >= 0)
+                .mapToObj(atom -> new AtomCopy(atom, atoms.get(atom).readCopy()));
+        return Stream.of(
+                        links.stream().flatMap(link -> link.atoms().stream()),
+                        lookups.stream().flatMap(lookup -> lookup.sources().stream()),
+                        lookups.stream().map(Lookup::target),
+                        read)
+                .flatMap(copies -> copies)
+                .distinct();
+    }
+
+    /** The copies in which lookups read the atom's survivors. */
+    Stream<AtomCopy> sourceCopies(int atom) {
+        return lookups.stream().flatMap(lookup -> lookup.sources().stream()).filter(rows -> rows.atom() == atom);
+    }
+
+    boolean usesSurvivors(int atom) {
+        return atoms.get(atom).readCopy() != Relation.NEVER_READ
+                || sourceCopies(atom).findAny().isPresent();
+    }
+
+    long tableRows(List<AtomCopy> end) {
+        long sum = 0;
+        for (AtomCopy rows : end) {
+            sum += atoms.get(rows.atom()).tableRows();
+        }
+        return sum;
     }
 }

@@ -8,7 +8,7 @@ import java.util.List;
  * What a reduction has left, over all shards.
  *
  * @param atoms by atom
- * @param paths a rough forecast of the partial tuples that a join of the survivors forms; infinite for a product
+ * @param paths a rough forecast of the partial tuples that a join of one component forms, for the one that has most
  * @param filterBytes all the sets of rows and masks that shards sent each other
  * @param networkBytes the part of that, and of the counts, that went to another executor
  */
@@ -18,6 +18,7 @@ public record ReductionResult(
 
     /**
      * @param copy the copy of its table in which they are to be read
+     * @param rows exact if they are to be read. Otherwise it may be a guess, which is 0 only if no row is needed
      * @param filteredRows about how many pass the atom's own filters
      */
     public record Survivors(int copy, long rows, long filteredRows) implements Serializable {}

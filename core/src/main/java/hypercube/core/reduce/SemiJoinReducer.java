@@ -14,6 +14,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -167,7 +168,7 @@ public final class SemiJoinReducer {
             return outcome.copy();
         }
 
-        /** No rows where the reduction kept none for this copy, since some atom had none. */
+        /** No rows where the reduction kept none for this copy, since the atom had none. */
         int[] survivors(int place, AtomCopy rows) {
             return RowSetCodec.decode(survivors.get(place).getOrDefault(rows, new byte[0]));
         }
@@ -176,9 +177,9 @@ public final class SemiJoinReducer {
             loans.forEach(MemoryQueue.Loan::close);
         }
 
-        /** Two copies of each atom, and as much again for what a pass makes. */
+        /** A bit for each row of each copy that is used, and a third more for what a pass makes. */
         private long bitmapBytes() {
-            return plan.atoms().stream().mapToLong(atom -> atom.tableRows() / 3).sum();
+            return plan.tableRows(plan.usedCopies().toList()) / 6;
         }
 
         private MemoryQueue.Loan borrow(MemoryQueue memory, long bytes) {
@@ -211,25 +212,23 @@ public final class SemiJoinReducer {
             }
             var theirs = new AtomCopy(atom, rows.copy());
             boolean isKnown =
-                    cover.planner.isEmpty() || cover.survivors.get(place).containsKey(theirs);
+                    cover.planner.isEmpty(atom) || cover.survivors.get(place).containsKey(theirs);
             return isKnown ? cover.survivors(place, theirs) : null;
         }
 
         private CompletableFuture<ReductionResult> run(
                 List<ShardOperation> pass, List<ShardOperation> before, List<byte[]> messages) {
             var step = new PeerExchange.Step(id, passes++);
-            var own = new PassCounts(plan.atoms().size());
+            var own = new PassCounts();
             return awaitMemory(pass)
                     .thenCompose(any -> threads.forEach(shards.length, place -> {
-                        var sent = new PassCounts(0);
-                        PassCounts counts = tables.reading(() -> {
-                            shards[place].receive(before, messages);
-                            return shards[place].run(pass, (message, member) -> {
-                                sent.filterBytes += message.length;
-                                sent.networkBytes += member == exchange.self() ? 0 : message.length;
-                                exchange.post(member, step, message);
-                            });
-                        });
+                        var sent = new PassCounts();
+                        ObjIntConsumer<byte[]> toMember = (message, member) -> {
+                            sent.filterBytes += message.length;
+                            sent.networkBytes += member == exchange.self() ? 0 : message.length;
+                            exchange.post(member, step, message);
+                        };
+                        PassCounts counts = tables.reading(() -> shards[place].run(pass, before, messages, toMember));
                         counts.filterBytes = sent.filterBytes;
                         counts.networkBytes = sent.networkBytes;
                         synchronized (own) {
@@ -244,16 +243,21 @@ public final class SemiJoinReducer {
         }
 
         private CompletableFuture<Void> awaitMemory(List<ShardOperation> pass) {
-            if (!(pass.get(0) instanceof ShardOperation.AwaitMemory masks)) {
-                return CompletableFuture.completedFuture(null);
+            for (ShardOperation operation : pass) {
+                if (operation instanceof ShardOperation.AwaitMemory masks) {
+                    // Two reductions that each held one loan and waited for another could wait for ever.
+                    if (maskLoan != null) {
+                        maskLoan.close();
+                    }
+                    maskLoan = borrow(maskMemory, masks.rows() * BYTES_PER_MASKED_ROW);
+                    return maskLoan.granted();
+                }
             }
-            // Later seedings have fewer rows, so the first one's loan serves them too.
-            maskLoan = maskLoan != null ? maskLoan : borrow(maskMemory, masks.rows() * BYTES_PER_MASKED_ROW);
-            return maskLoan.granted();
+            return CompletableFuture.completedFuture(null);
         }
 
         private CompletableFuture<ReductionResult> next(List<ShardOperation> done, PeerExchange.Delivery delivery) {
-            var all = new PassCounts(plan.atoms().size());
+            var all = new PassCounts();
             for (byte[] counts : delivery.lasts()) {
                 all.addEncoded(counts);
                 networkBytes += (long) counts.length * (delivery.lasts().size() - 1);
@@ -266,16 +270,9 @@ public final class SemiJoinReducer {
 
         private CompletableFuture<ReductionResult> keepSurvivors(long cpuNanos) {
             ReductionResult result = planner.result(filterBytes, networkBytes, cpuNanos);
-            boolean keepsAll = plan.limits().coversOthers();
             return threads.forEach(
-                            planner.isEmpty() ? 0 : shards.length,
-                            place -> survivors
-                                    .get(place)
-                                    .putAll(shards[place].survivors(rows -> keepsAll
-                                            || rows.copy()
-                                                    == result.atoms()
-                                                            .get(rows.atom())
-                                                            .copy())))
+                            shards.length,
+                            place -> survivors.get(place).putAll(shards[place].survivors(planner::isWanted)))
                     .thenApply(kept -> result);
         }
 

@@ -5,35 +5,66 @@ import java.util.List;
 /** One thing that every shard does in a pass. */
 sealed interface ShardOperation {
 
-    /** Tries each atom's own filters on a sample of its rows. */
-    record Sample() implements ShardOperation {}
+    /** The sets of rows that it leaves changed, and that are therefore counted at the end of its pass. */
+    default List<AtomCopy> changes() {
+        return List.of();
+    }
+
+    /** Tries the filters of some atoms that have the same ones on a sample of their rows, and counts their keys. */
+    record Sample(List<Integer> alike) implements ShardOperation {}
 
     /** Finds all the rows that pass an atom's own filters. */
-    record Scan(AtomCopy rows) implements ShardOperation {}
+    record Scan(AtomCopy rows) implements ShardOperation {
+        @Override
+        public List<AtomCopy> changes() {
+            return List.of(rows);
+        }
+    }
 
-    /** Tells the twins in another copy which of an atom's rows are live. They have heard by the next pass. */
-    record Transfer(AtomCopy from, int toCopy) implements ShardOperation {}
+    /** Tells the twins in another copy which of an atom's rows are live. They hear it, and count, in the next pass. */
+    record Transfer(AtomCopy from, int toCopy) implements ShardOperation {
+        AtomCopy to() {
+            return new AtomCopy(from.atom(), toCopy);
+        }
+    }
 
     /**
-     * Runs semi-joins among atoms that share a key, at each key that the first of them has.
+     * Runs semi-joins among ends that share a key, at each key that the first of them has.
      *
+     * @param ends each with its alternatives. The rows of the first must be known
      * @param heavyKeys the heavy keys whose rows are kept. Those rows lie in every shard, so they cannot be matched
      */
-    record Revise(List<AtomCopy> atoms, List<SemiJoin> semiJoins, long heavyKeys) implements ShardOperation {}
+    record Revise(List<List<AtomCopy>> ends, List<SemiJoin> semiJoins, long heavyKeys) implements ShardOperation {
+        @Override
+        public List<AtomCopy> changes() {
+            return semiJoins.stream()
+                    .flatMap(semiJoin -> ends.get(semiJoin.target()).stream())
+                    .distinct()
+                    .toList();
+        }
+    }
 
     /**
-     * Keeps the target's rows that have a partner in the source. Both are places in a {@link Revise}'s atoms.
+     * Keeps the target's rows that have a partner in the source. Both are places in a {@link Revise}'s ends.
      *
      * @param carriesMasks whether each row's cycle mask is narrowed to the union of its partners'
      */
     record SemiJoin(int target, int source, boolean carriesMasks) {}
 
-    /** Forgets all cycle masks, and gives each of these atoms' rows the bit of its key's bucket. */
-    record SeedMasks(List<AtomCopy> atoms, int salt) implements ShardOperation {}
+    /** Forgets a component's cycle masks, and gives each of these atoms' rows the bit of its key's bucket. */
+    record SeedMasks(List<Integer> component, List<AtomCopy> atoms, int salt) implements ShardOperation {
+        @Override
+        public List<AtomCopy> changes() {
+            return atoms;
+        }
+    }
 
-    /** Does nothing but count, as every pass does at its end. */
+    /** Forgets these atoms' cycle masks, and all their copies but those that are to be kept. */
+    record Settle(List<Integer> atoms, List<AtomCopy> kept) implements ShardOperation {}
+
+    /** Does nothing, so that what has been transferred is counted. */
     record Count() implements ShardOperation {}
 
-    /** Holds the reduction back until the executors have room for the masks of so many rows. */
+    /** Holds the reduction back until the executors have room for the masks of so many rows, instead of earlier ones. */
     record AwaitMemory(long rows) implements ShardOperation {}
 }

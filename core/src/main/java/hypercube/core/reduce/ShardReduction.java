@@ -2,24 +2,25 @@ package hypercube.core.reduce;
 
 import hypercube.core.layout.KeyGroups;
 import hypercube.core.layout.KeyedShard;
+import hypercube.core.layout.LayoutSpec;
 import hypercube.core.layout.LocalLayout;
 import hypercube.core.reduce.PassCounts.Figure;
-import hypercube.core.reduce.ShardOperation.Revise;
-import hypercube.core.reduce.ShardOperation.SemiJoin;
 import hypercube.core.reduce.ShardOperation.Transfer;
 import hypercube.core.tile.RowSets;
 import hypercube.core.tile.WordHash;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** One query's live rows in one shard of each copy, and the operations that thin them. One thread at a time uses it. */
-final class ShardReduction {
+final class ShardReduction implements ShardRevision.Host {
     private static final int SAMPLED_ROWS = 8192;
     private static final int LEAST_SAMPLED_ROWS = 16;
 
@@ -49,43 +50,46 @@ final class ShardReduction {
         this.stopIfCancelled = stopIfCancelled;
     }
 
-    /** Takes in the transfers of the pass before. */
-    void receive(List<ShardOperation> pass, List<byte[]> messages) {
+    /** @param messages those of the transfers in the pass before */
+    PassCounts run(
+            List<ShardOperation> pass,
+            List<ShardOperation> before,
+            List<byte[]> messages,
+            ObjIntConsumer<byte[]> toMember) {
+        Set<AtomCopy> changed = receive(before, messages);
+        var counts = new PassCounts();
         for (int index = 0; index < pass.size(); index++) {
-            if (pass.get(index) instanceof Transfer transfer) {
-                var target = new AtomCopy(transfer.from().atom(), transfer.toCopy());
-                KeyedShard shard = shard(target);
-                var twins = shard.twins().get(transfer.from().copy());
-                live.merge(target, TwinMessages.receive(index, place, shard.size(), twins, messages), LiveRows::and);
-            }
-        }
-    }
-
-    PassCounts run(List<ShardOperation> pass, ObjIntConsumer<byte[]> toMember) {
-        var counts = new PassCounts(plan.atoms().size());
-        for (int index = 0; index < pass.size(); index++) {
-            stopIfCancelled.run();
+            stopIfCancelled();
             ShardOperation operation = pass.get(index);
-            if (operation instanceof ShardOperation.Sample) {
-                IntStream.range(0, plan.atoms().size()).forEach(atom -> sample(atom, counts));
+            if (operation instanceof ShardOperation.Sample sample) {
+                sample(sample.alike().get(0), counts);
             } else if (operation instanceof ShardOperation.Scan scan) {
                 scan(scan.rows());
-            } else if (operation instanceof Revise revise) {
-                counts.set(revise.atoms().get(0), Figure.MATCHING_PAIRS, revise(revise));
+            } else if (operation instanceof ShardOperation.Revise revise) {
+                counts.setMatchingPairs(
+                        index, new ShardRevision(revise, this).run(layout.spec().shards(), live::put));
             } else if (operation instanceof ShardOperation.SeedMasks seed) {
-                live.replaceAll((rows, before) -> before.withoutMasks());
+                forgetMasks(seed.component());
                 seed.atoms().forEach(rows -> seedMasks(rows, seed.salt()));
+            } else if (operation instanceof ShardOperation.Settle settle) {
+                live.keySet()
+                        .removeIf(rows -> settle.atoms().contains(rows.atom())
+                                && !settle.kept().contains(rows));
+                forgetMasks(settle.atoms());
             } else if (operation instanceof Transfer transfer) {
                 var twins = shard(transfer.from()).twins().get(transfer.toCopy());
                 TwinMessages.send(
                         index, layout.shardAt(place), live.get(transfer.from()), twins, layout.assignment(), toMember);
             }
+            changed.addAll(operation.changes());
         }
-        live.forEach((rows, left) -> {
+        changed.retainAll(live.keySet());
+        for (AtomCopy rows : changed) {
+            LiveRows left = live.get(rows);
             counts.set(rows, Figure.ROWS, left.count);
             counts.set(rows, Figure.MASK_BITS, left.maskBits());
             counts.set(rows, Figure.HEAVY_KEYS, left.heavyKeys(shard(rows).groups()));
-        });
+        }
         return counts;
     }
 
@@ -100,7 +104,36 @@ final class ShardReduction {
         return encoded;
     }
 
+    /** Returns the copies that were told. */
+    private Set<AtomCopy> receive(List<ShardOperation> pass, List<byte[]> messages) {
+        Set<AtomCopy> told = new HashSet<>();
+        for (int index = 0; index < pass.size(); index++) {
+            if (pass.get(index) instanceof Transfer transfer) {
+                KeyedShard shard = shard(transfer.to());
+                var twins = shard.twins().get(transfer.from().copy());
+                live.merge(
+                        transfer.to(),
+                        TwinMessages.receive(index, place, shard.size(), twins, messages),
+                        LiveRows::and);
+                told.add(transfer.to());
+            }
+        }
+        return told;
+    }
+
     private void sample(int atom, PassCounts counts) {
+        for (int copy = 0; copy < table(atom).copies(); copy++) {
+            var rows = new AtomCopy(atom, copy);
+            KeyGroups groups = shard(rows).groups();
+            counts.set(rows, Figure.TABLE_KEYS, groups.ordinary());
+            counts.set(
+                    rows,
+                    Figure.HEAVY_KEYS,
+                    IntStream.range(0, groups.heavy())
+                            .filter(key -> groups.start(groups.ordinary() + key) < groups.end(groups.ordinary() + key))
+                            .mapToLong(key -> 1L << key)
+                            .sum());
+        }
         var first = new AtomCopy(atom, 0);
         KeyedShard shard = shard(first);
         int[] covered = coveredRows.apply(first);
@@ -123,59 +156,8 @@ final class ShardReduction {
                         : liveRows(shard, covered, filter.keep(shard, covered, covered.length)));
     }
 
-    /** Returns about how many pairs of the rows that are left share a key. */
-    private long revise(Revise revise) {
-        List<AtomCopy> atoms = revise.atoms();
-        var candidates = new CandidateRows[atoms.size()];
-        var results = new LiveRows.Builder[atoms.size()];
-        for (int index = 0; index < atoms.size(); index++) {
-            int target = index;
-            var own = revise.semiJoins().stream()
-                    .filter(semiJoin -> semiJoin.target() == target)
-                    .toList();
-            candidates[index] = candidates(atoms.get(index), own.stream().anyMatch(SemiJoin::carriesMasks));
-            if (!own.isEmpty()) {
-                results[index] = new LiveRows.Builder(candidates[index].shard.size(), candidates[index].masks != null);
-            }
-        }
-        var semiJoins = revise.semiJoins().stream()
-                .map(semiJoin -> prepare(semiJoin, atoms))
-                .toArray(BandSemiJoin[]::new);
-
-        long pairs = 0;
-        long[] keys = new long[CandidateRows.BATCH_KEYS];
-        for (int keyCount; (keyCount = candidates[0].takeNextKeys(keys)) > 0; ) {
-            stopIfCancelled.run();
-            for (int index = 0, taken = 1; index < semiJoins.length; index++) {
-                SemiJoin next = revise.semiJoins().get(index);
-                for (; taken <= Math.max(next.target(), next.source()); taken++) {
-                    candidates[taken].take(keys, keyCount, candidates[taken - 1]);
-                }
-                semiJoins[index].apply(candidates[next.target()], candidates[next.source()], keyCount);
-            }
-            pairs += matchingPairs(candidates, keyCount);
-            collect(candidates, results);
-        }
-        for (long heavy = revise.heavyKeys(); heavy != 0; heavy &= heavy - 1) {
-            int key = Long.numberOfTrailingZeros(heavy);
-            if (key < layout.spec().heavyKeys().length) {
-                for (CandidateRows rows : candidates) {
-                    rows.takeHeavy(key);
-                }
-                // Each of these rows also meets about as many in every other shard.
-                pairs += matchingPairs(candidates, 1) * layout.spec().shards();
-                collect(candidates, results);
-            }
-        }
-        for (int index = 0; index < atoms.size(); index++) {
-            if (results[index] != null) {
-                live.put(atoms.get(index), results[index].build());
-            }
-        }
-        return pairs;
-    }
-
-    private CandidateRows candidates(AtomCopy rows, boolean getsMasks) {
+    @Override
+    public CandidateRows candidates(AtomCopy rows, boolean getsMasks) {
         KeyedShard shard = shard(rows);
         LiveRows known = live.get(rows);
         if (known != null) {
@@ -189,34 +171,18 @@ final class ShardReduction {
                 getsMasks);
     }
 
-    private BandSemiJoin prepare(SemiJoin semiJoin, List<AtomCopy> atoms) {
-        int target = atoms.get(semiJoin.target()).atom();
-        int source = atoms.get(semiJoin.source()).atom();
-        return new BandSemiJoin(plan.bounds(), target, source, orderColumn(source), semiJoin.carriesMasks());
+    @Override
+    public BandSemiJoin semiJoin(int target, int source, boolean carriesMasks) {
+        return new BandSemiJoin(plan.bounds(), target, source, table(source).orderColumn(), carriesMasks);
     }
 
-    private static void collect(CandidateRows[] candidates, LiveRows.Builder[] results) {
-        for (int index = 0; index < candidates.length; index++) {
-            if (results[index] != null) {
-                results[index].add(candidates[index].rows, candidates[index].masks, candidates[index].count);
-            }
-        }
+    @Override
+    public void stopIfCancelled() {
+        stopIfCancelled.run();
     }
 
-    /** At each key, the product of the two largest numbers of rows. */
-    private static long matchingPairs(CandidateRows[] candidates, int keyCount) {
-        long pairs = 0;
-        for (int key = 0; key < keyCount; key++) {
-            long most = 0;
-            long second = 0;
-            for (CandidateRows atom : candidates) {
-                int rows = atom.ends[key] - (key == 0 ? 0 : atom.ends[key - 1]);
-                second = Math.max(second, Math.min(most, rows));
-                most = Math.max(most, rows);
-            }
-            pairs += most * second;
-        }
-        return pairs;
+    private void forgetMasks(List<Integer> atoms) {
+        live.replaceAll((rows, before) -> atoms.contains(rows.atom()) ? before.withoutMasks() : before);
     }
 
     private void seedMasks(AtomCopy rows, int salt) {
@@ -253,7 +219,7 @@ final class ShardReduction {
         return layout.shard(plan.atoms().get(rows.atom()).table(), rows.copy(), place);
     }
 
-    private int orderColumn(int atom) {
-        return layout.spec().tables().get(plan.atoms().get(atom).table()).orderColumn();
+    private LayoutSpec.Table table(int atom) {
+        return layout.spec().tables().get(plan.atoms().get(atom).table());
     }
 }

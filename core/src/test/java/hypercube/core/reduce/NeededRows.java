@@ -5,44 +5,53 @@ import hypercube.core.query.Measure;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** The oracle: finds by backtracking, with exact arithmetic, which rows of each atom are in some tuple of the join. */
+/**
+ * The oracle: finds by backtracking, with exact arithmetic, which rows of each atom are in some tuple. A tuple that has an
+ * atom of a link has exactly one atom of each of that link's ends.
+ */
 final class NeededRows {
     private record Pairing(int atom, int row, int other) {}
 
     private final RandomLayout layout;
     private final ReductionPlan plan;
-    private final int joined;
     private final BitSet[] filtered;
     private final BitSet[] needed;
     private final Map<AtomCopy, Map<Object, BitSet>> indexes = new HashMap<>();
     private final Map<Pairing, BitSet> partners = new HashMap<>();
+    private boolean hasSearched;
 
     NeededRows(RandomLayout layout, ReductionPlan plan) {
         this.layout = layout;
         this.plan = plan;
-        this.joined = plan.atoms().size() - plan.lookups().size();
         this.filtered = new BitSet[plan.atoms().size()];
         this.needed = new BitSet[plan.atoms().size()];
         Arrays.setAll(filtered, this::filter);
-        Arrays.setAll(needed, atom -> new BitSet());
-        for (int atom = 0; atom < joined; atom++) {
-            for (int row : filtered[atom].stream().toArray()) {
-                if (!needed[atom].get(row)) completes(atom, row, Arrays.copyOf(filtered, joined));
-            }
-        }
-        for (ReductionPlan.Lookup lookup : plan.lookups()) {
-            BitSet found = needed[lookup.target().atom()];
-            needed[lookup.sources().get(0).atom()].stream()
-                    .forEach(row -> found.or(withKeyOf(lookup.sources().get(0), row, lookup.target())));
-        }
     }
 
-    BitSet of(int atom) {
-        return needed[atom];
+    /** By atom. What a lookup needs depends on the survivors that were read of its sources. */
+    BitSet[] given(List<List<Integer>> survivors) {
+        for (Component component : Component.of(plan)) {
+            if (hasSearched && component.lookups().isEmpty()) continue;
+            var allowed = new BitSet[needed.length];
+            for (int atom : component.atoms()) {
+                allowed[atom] = (BitSet) filtered[atom].clone();
+                needed[atom] = new BitSet();
+            }
+            component.lookups().forEach(lookup -> allowed[lookup.target().atom()].and(found(lookup, survivors)));
+            for (int atom : component.atoms()) {
+                for (int row : allowed[atom].stream().toArray()) {
+                    if (!needed[atom].get(row)) completes(atom, row, allowed, new BitSet());
+                }
+            }
+        }
+        hasSearched = true;
+        return needed;
     }
 
     /** The rows that pass the atom's own filters. */
@@ -50,39 +59,71 @@ final class NeededRows {
         return filtered[atom];
     }
 
+    private BitSet found(ReductionPlan.Lookup lookup, List<List<Integer>> survivors) {
+        var found = new BitSet();
+        for (AtomCopy source : lookup.sources()) {
+            boolean isRead = plan.atoms().get(source.atom()).readCopy() != ReductionPlan.Relation.NEVER_READ;
+            var rows = isRead
+                    ? survivors.get(source.atom()).stream()
+                    : needed[source.atom()].stream().boxed();
+            rows.forEach(row -> found.or(
+                    inBounds(new Pairing(source.atom(), row, lookup.target().atom()), (BitSet)
+                            withKeyOf(source, row, lookup.target()).clone())));
+        }
+        return found;
+    }
+
     /**
      * Whether some tuple has this row, in which case all the rows of one such tuple are marked.
      *
-     * @param candidates by atom, the rows that fit those chosen so far, or null for an atom whose row is chosen
+     * @param candidates by atom, the rows that fit those chosen so far, or null for an atom that is out of the question
+     * @param before the atoms whose rows have been chosen
      */
-    private boolean completes(int atom, int row, BitSet[] candidates) {
-        var left = new BitSet[joined];
-        int fewest = -1;
-        for (int other = 0; other < joined; other++) {
+    private boolean completes(int atom, int row, BitSet[] candidates, BitSet before) {
+        var chosen = (BitSet) before.clone();
+        chosen.set(atom);
+        var left = new BitSet[candidates.length];
+        for (int other = 0; other < left.length; other++) {
             if (other != atom && candidates[other] != null) {
                 left[other] = (BitSet) candidates[other].clone();
                 left[other].and(partners.computeIfAbsent(new Pairing(atom, row, other), this::partners));
-                fewest = fewest < 0 || left[other].cardinality() < left[fewest].cardinality() ? other : fewest;
             }
         }
-        int next = fewest;
-        boolean isInTuple = next < 0 || left[next].stream().anyMatch(partner -> completes(next, partner, left));
+        boolean isInTuple = plan.links().stream()
+                .filter(link -> link.atoms().stream().anyMatch(rows -> chosen.get(rows.atom())))
+                .flatMap(link -> link.ends().stream())
+                .filter(end -> end.stream().noneMatch(rows -> chosen.get(rows.atom())))
+                .min(Comparator.comparingInt(end -> end.stream()
+                        .mapToInt(rows -> left[rows.atom()].cardinality())
+                        .sum()))
+                .map(end -> end.stream()
+                        .map(AtomCopy::atom)
+                        .anyMatch(next ->
+                                left[next].stream().anyMatch(partner -> completes(next, partner, left, chosen))))
+                .orElse(true);
         if (isInTuple) needed[atom].set(row);
         return isInTuple;
     }
 
     private BitSet partners(Pairing pair) {
         var rows = (BitSet) filtered[pair.other].clone();
-        for (List<AtomCopy> link :
-                plan.links().stream().map(ReductionPlan.Link::atoms).toList()) {
-            for (AtomCopy own : link) {
-                link.stream()
-                        .filter(other -> own.atom() == pair.atom && other.atom() == pair.other)
-                        .forEach(other -> rows.and(withKeyOf(own, pair.row, other)));
+        for (ReductionPlan.Link link : plan.links()) {
+            for (List<AtomCopy> end : link.ends()) {
+                for (AtomCopy own : end) {
+                    link.atoms().stream()
+                            .filter(other -> own.atom() == pair.atom && other.atom() == pair.other)
+                            .forEach(other ->
+                                    rows.and(end.contains(other) ? new BitSet() : withKeyOf(own, pair.row, other)));
+                }
             }
         }
+        return inBounds(pair, rows);
+    }
+
+    /** Drops the others from the rows, and returns them. */
+    private BitSet inBounds(Pairing pair, BitSet rows) {
         for (InequalityBound bound : plan.bounds()) {
-            if (bound.atoms() != (1L << pair.atom | 1L << pair.other)) continue;
+            if (!Set.of(bound.low().atom(), bound.high().atom()).equals(Set.of(pair.atom, pair.other))) continue;
             boolean isLow = bound.low().atom() == pair.atom;
             for (int partner : rows.stream().toArray()) {
                 rows.set(partner, holds(bound, isLow ? pair.row : partner, isLow ? partner : pair.row));

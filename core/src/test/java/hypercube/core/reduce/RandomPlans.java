@@ -77,10 +77,9 @@ record RandomPlans(Random random, RandomLayout layout) {
                 limits(false));
     }
 
-    /** The same join without its lookups, and without some of its filters and bounds. */
+    /** The same atoms and links without the lookups, and without some of its filters and bounds. */
     ReductionPlan covering(ReductionPlan plan) {
         var atoms = plan.atoms().stream()
-                .limit(plan.atoms().size() - plan.lookups().size())
                 .map(atom -> new Relation(
                         atom.table(),
                         atom.tableRows(),
@@ -88,7 +87,7 @@ record RandomPlans(Random random, RandomLayout layout) {
                                 .map(range -> random.nextBoolean() ? range : RangeFilter.notNull(range.column()))
                                 .toList(),
                         some(atom.predicates()),
-                        atom.readCopy()));
+                        Relation.ANY_COPY));
         return new ReductionPlan(atoms.toList(), plan.links(), List.of(), some(plan.bounds()), null, limits(true));
     }
 
@@ -133,24 +132,24 @@ record RandomPlans(Random random, RandomLayout layout) {
         return ends.stream().distinct().count() < ends.size();
     }
 
-    private AtomCopy addAtom(List<Integer> tables) {
+    AtomCopy addAtom(List<Integer> tables) {
         tables.add(anyTable());
         return anyCopy(tables, tables.size() - 1);
     }
 
-    private AtomCopy anyCopy(List<Integer> tables, int atom) {
+    AtomCopy anyCopy(List<Integer> tables, int atom) {
         return new AtomCopy(atom, random.nextInt(copies(tables.get(atom))));
     }
 
-    private int anyTable() {
+    int anyTable() {
         return random.nextInt(layout.tables().size());
     }
 
-    private int copies(int table) {
+    int copies(int table) {
         return layout.tables().get(table).copies();
     }
 
-    private List<InequalityBound> bounds(List<List<AtomCopy>> links) {
+    List<InequalityBound> bounds(List<List<AtomCopy>> links) {
         double often = pick(random, 0.0, 0.3, 0.6);
         List<InequalityBound> bounds = new ArrayList<>();
         for (List<AtomCopy> link : links) {
@@ -177,7 +176,7 @@ record RandomPlans(Random random, RandomLayout layout) {
     }
 
     /** A key that may be null is joined null-safely. */
-    private Relation relation(int atom, int table, List<InequalityBound> bounds) {
+    Relation relation(int atom, int table, List<InequalityBound> bounds) {
         List<RangeFilter> ranges = new ArrayList<>();
         var rows = layout.tables().get(table).rows();
         for (int column = TestTable.FIRST_KEY; column <= TestTable.AMOUNT; column++) {
@@ -205,7 +204,7 @@ record RandomPlans(Random random, RandomLayout layout) {
         return new Relation(table, rows.size(), ranges, predicates, Relation.ANY_COPY);
     }
 
-    private Limits limits(boolean coversOthers) {
+    Limits limits(boolean coversOthers) {
         long rows = layout.rows();
         return random.nextInt(3) > 0
                 ? new Limits(0, 0, Long.MAX_VALUE, coversOthers)

@@ -21,7 +21,7 @@ class ReductionCeilingsTest {
             var layout = RandomLayout.draw(random);
             var drawing = new RandomPlans(random, layout);
             var query = drawing.draw();
-            for (var plan : List.of(query, drawing.covering(query))) {
+            for (var plan : List.of(query, drawing.covering(query), LayeredPlans.draw(drawing))) {
                 wasCutShort |= plannedPasses(plan, layout.spec().shards(), random) >= plan.mostPasses() - 1;
             }
         }
@@ -51,7 +51,7 @@ class ReductionCeilingsTest {
 
     /** They never settle, so there is always something more to revise or to transfer. */
     private static PassCounts erraticCounts(ReductionPlan plan, Random random) {
-        var counts = new PassCounts(plan.atoms().size());
+        var counts = new PassCounts();
         for (int atom = 0; atom < plan.atoms().size(); atom++) {
             for (int copy = 0; copy < LayoutSpec.MOST_COPIES; copy++) {
                 long rows = 1L << random.nextInt(30);

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,20 +38,29 @@ class SemiJoinReducerTest {
 
     @Test
     void keepsEveryRowOfEveryAnswer() {
-        keepsEveryRow(0, 40);
+        keepsEveryRow(0, 40, RandomPlans::draw);
+    }
+
+    @Test
+    void soItDoesThroughUnionsSideTablesAndChainsOfLookups() {
+        keepsEveryRow(0, 6, LayeredPlans::draw);
     }
 
     @Test
     void soDoTheCoveringQueriesThatAreChosenForABatch() {
-        coversKeepEveryRow(0, 20);
+        coversKeepEveryRow(0, 20, RandomPlans::draw);
+        coversKeepEveryRow(0, 4, LayeredPlans::draw);
     }
 
     /** {@code -Dtrials=100000} for a long run. */
     @Test
     @Tag("slow")
     void soItDoesOverManyMoreLayouts() {
-        keepsEveryRow(1000, Integer.getInteger("trials", 600));
-        coversKeepEveryRow(1000, Integer.getInteger("trials", 600) / 2);
+        int trials = Integer.getInteger("trials", 600);
+        keepsEveryRow(1000, trials, RandomPlans::draw);
+        keepsEveryRow(1000, trials / 4, LayeredPlans::draw);
+        coversKeepEveryRow(1000, trials / 2, RandomPlans::draw);
+        coversKeepEveryRow(1000, trials / 8, LayeredPlans::draw);
     }
 
     @Test
@@ -125,8 +135,8 @@ class SemiJoinReducerTest {
         assertFalse(struck.contains(false));
     }
 
-    private static void keepsEveryRow(long firstSeed, int count) {
-        var effects = trials(firstSeed, count, SemiJoinReducerTest::trial).stream()
+    private static void keepsEveryRow(long firstSeed, int count, Function<RandomPlans, ReductionPlan> draw) {
+        var effects = trials(firstSeed, count, seed -> trial(seed, draw)).stream()
                 .flatMap(List::stream)
                 .toList();
         var answered = effects.stream().filter(Effect::hasAnswer).toList();
@@ -139,18 +149,18 @@ class SemiJoinReducerTest {
         assertTrue(removed > 0.6, "most useless rows survive");
     }
 
-    private static void coversKeepEveryRow(long firstSeed, int count) {
-        int covered = trials(firstSeed, count, SemiJoinReducerTest::batchTrial).stream()
+    private static void coversKeepEveryRow(long firstSeed, int count, Function<RandomPlans, ReductionPlan> draw) {
+        int covered = trials(firstSeed, count, seed -> batchTrial(seed, draw)).stream()
                 .reduce(0, Integer::sum);
         assertTrue(covered > count, "few queries had a cover");
     }
 
     /** Only half of the similar queries are of the batch. Returns how many had a cover. */
-    private static int batchTrial(long seed) {
+    private static int batchTrial(long seed, Function<RandomPlans, ReductionPlan> draw) {
         var random = random(seed);
         var layout = RandomLayout.draw(random);
         var drawing = new RandomPlans(random, layout);
-        var first = drawing.draw();
+        var first = draw.apply(drawing);
         var plans = Stream.generate(() -> drawing.relative(first)).limit(6).toList();
         var limits = new ReductionPlan.Limits(0, 0, Long.MAX_VALUE, true);
         int covered = 0;
@@ -176,11 +186,13 @@ class SemiJoinReducerTest {
     }
 
     /** Runs several plans at once, alone and under a cover, and then again on other members. */
-    private static List<Effect> trial(long seed) {
+    private static List<Effect> trial(long seed, Function<RandomPlans, ReductionPlan> draw) {
         var random = random(seed);
         var layout = RandomLayout.draw(random);
         var drawing = new RandomPlans(random, layout);
-        var plans = Stream.generate(drawing::draw).limit(PLANS_PER_LAYOUT).toList();
+        var plans = Stream.generate(() -> draw.apply(drawing))
+                .limit(PLANS_PER_LAYOUT)
+                .toList();
         var covers = plans.stream().map(drawing::covering).toList();
         var reduced = reduce(layout, plans, covers, random);
         var again = reduce(layout, plans, covers, random);
@@ -212,7 +224,7 @@ class SemiJoinReducerTest {
             for (int index = 0; index < plans.size(); index++) {
                 var plan = plans.get(index);
                 int[] atoms = IntStream.range(0, plan.atoms().size())
-                        .map(atom -> plan.isLookedUp(atom) ? -1 : atom)
+                        .map(atom -> atom % 5 == 4 ? -1 : atom)
                         .toArray();
                 var cover = new ReductionPlan.Cover(
                         members.reduce(covers.get(index)).id(), atoms);
@@ -225,20 +237,30 @@ class SemiJoinReducerTest {
 
     private static Effect check(NeededRows needed, ReductionPlan plan, Reduced reduced) {
         assertTrue(reduced.result().passes() <= plan.mostPasses(), "more passes than the ceiling");
-        assertTrue(reduced.rows().size() >= plan.atoms().size() - plan.lookups().size());
+        assertEquals(plan.atoms().size(), reduced.rows().size());
+        BitSet[] neededRows = needed.given(reduced.rows());
         long useless = 0;
         long removed = 0;
         for (int atom = 0; atom < reduced.rows().size(); atom++) {
+            int readCopy = plan.atoms().get(atom).readCopy();
+            var survivors = reduced.result().atoms().get(atom);
+            if (readCopy == ReductionPlan.Relation.NEVER_READ) {
+                assertTrue(survivors.rows() > 0 || neededRows[atom].isEmpty(), "a witness is said to be empty");
+                continue;
+            }
+            assertTrue(readCopy < 0 || readCopy == survivors.copy(), "the survivors are in another copy");
             var kept = new BitSet();
             reduced.rows().get(atom).forEach(kept::set);
-            assertEquals(new BitSet(), minus(needed.of(atom), kept), DROPPED + " by " + plan);
+            assertEquals(new BitSet(), minus(neededRows[atom], kept), DROPPED + " by " + plan);
             assertEquals(new BitSet(), minus(kept, needed.filtered(atom)), "survivors that fail their own filters");
             assertEquals(kept.cardinality(), reduced.rows().get(atom).size(), "the survivors, each once");
-            assertEquals(kept.cardinality(), reduced.result().atoms().get(atom).rows(), "their number as reported");
-            useless += needed.filtered(atom).cardinality() - needed.of(atom).cardinality();
+            assertEquals(kept.cardinality(), survivors.rows(), "their number as reported");
+            useless += needed.filtered(atom).cardinality() - neededRows[atom].cardinality();
             removed += needed.filtered(atom).cardinality() - kept.cardinality();
         }
-        return new Effect(!needed.of(0).isEmpty(), useless == 0 ? 1 : (double) removed / useless);
+        return new Effect(
+                plan.leadingAtoms().anyMatch(atom -> !neededRows[atom].isEmpty()),
+                useless == 0 ? 1 : (double) removed / useless);
     }
 
     private static ReductionPlan tightened(ReductionPlan plan) {

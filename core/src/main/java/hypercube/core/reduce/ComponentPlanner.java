@@ -1,0 +1,228 @@
+package hypercube.core.reduce;
+
+import hypercube.core.reduce.HopGraph.End;
+import hypercube.core.reduce.HopGraph.Junction;
+import hypercube.core.reduce.ShardOperation.AwaitMemory;
+import hypercube.core.reduce.ShardOperation.Count;
+import hypercube.core.reduce.ShardOperation.Scan;
+import hypercube.core.reduce.ShardOperation.SeedMasks;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Chooses what each pass does for one component: first its lookups, then the revisions that thin its core, then cycle
+ * masks, and last the thinning of its ears. An atom is not even looked at until a revision reaches it, so a selective
+ * query costs only what it touches.
+ *
+ * <p>Semi-joins alone keep paths that never close a ring. If many rows are left, the rows at one link of a cycle get a
+ * bit for the bucket of their key, and the same revisions then carry these <i>cycle masks</i> round it. A row whose mask
+ * has become empty is in no ring.
+ */
+final class ComponentPlanner {
+    private static final int PASSES_PER_LINK = 24;
+    private static final int PASSES_PER_LOOKUP = 6;
+
+    /** For the revisions under way when the others have been used up, and for bringing the survivors to their copies. */
+    private static final int SPARE_PASSES = 11;
+
+    private static final int MOST_SEEDINGS = 3;
+    private static final double WORTH_SEEDING_AGAIN = 0.7;
+
+    final Component component;
+
+    private final ReductionPlan plan;
+    private final LiveCounts counts;
+    private final RevisionSelector selector;
+    private final PathForecast forecast;
+    private final List<Junction> seeded = new ArrayList<>();
+
+    private int passes;
+    private boolean isRevising = true;
+    private long rowsWhenSeeded = Long.MAX_VALUE;
+
+    /** What has been decided on, and may still need preparations: some revisions, or else a link to seed. */
+    private List<Revision> due = List.of();
+
+    private Junction seeding;
+
+    /** The operations of the last pass, if it carried that decision out. */
+    private List<ShardOperation> done = List.of();
+
+    ComponentPlanner(ReductionPlan plan, Component component, LiveCounts counts, RevisionCostModel costs) {
+        this.plan = plan;
+        this.component = component;
+        this.counts = counts;
+        var graph = new HopGraph(plan, component);
+        this.selector = new RevisionSelector(plan, component, graph, counts, costs);
+        this.forecast = new PathForecast(graph, counts);
+    }
+
+    static int mostPasses(Component component) {
+        return PASSES_PER_LINK * component.links().size()
+                + PASSES_PER_LOOKUP * component.lookups().size()
+                + SPARE_PASSES;
+    }
+
+    /** @param matchingPairs by an operation of the last pass, which the counts have learnt of already */
+    void learn(ToLongFunction<ShardOperation> matchingPairs) {
+        if (done.isEmpty()) {
+            return;
+        }
+        for (int index = 0; index < due.size(); index++) {
+            selector.revised(due.get(index));
+            forecast.revised(due.get(index).ends, matchingPairs.applyAsLong(done.get(index)));
+        }
+        if (seeding != null) {
+            selector.seeded(seeding);
+        }
+        due = List.of();
+        seeding = null;
+        done = List.of();
+    }
+
+    /**
+     * Its part of the next pass. Empty if it has ended, or if it {@link #wantsMasks} and may not have them yet.
+     *
+     * @param mayMask whether no other component has masks. One at a time has them, so one loan of memory is enough
+     */
+    List<ShardOperation> next(boolean mayMask) {
+        List<ShardOperation> operations;
+        if (passes >= mostPasses(component) - 1) {
+            // The ceiling has been promised, and one pass is enough to leave every atom's survivors known.
+            seeding = null;
+            operations = orRecount(scans(true));
+        } else {
+            operations = isRevising ? revise(mayMask) : List.of();
+            isRevising = !operations.isEmpty() || wantsMasks();
+            operations = isRevising ? operations : orRecount(finish());
+        }
+        passes += operations.isEmpty() ? 0 : 1;
+        return operations;
+    }
+
+    boolean wantsMasks() {
+        return seeding != null;
+    }
+
+    double paths() {
+        return forecast.paths();
+    }
+
+    private List<ShardOperation> revise(boolean mayMask) {
+        due = due.stream().filter(revision -> !revision.isMoot()).toList();
+        seeding = seeding == null || seeds().isEmpty() ? null : seeding;
+        if (due.isEmpty() && seeding == null && passes < mostPasses(component) - SPARE_PASSES) {
+            decide();
+        }
+        if (seeding != null) {
+            return mayMask ? seed() : List.of();
+        }
+        List<ShardOperation> before = due.stream()
+                .flatMap(revision -> revision.preparations().stream())
+                .toList();
+        done = before.isEmpty()
+                ? due.stream().<ShardOperation>map(Revision::operation).toList()
+                : List.of();
+        return before.isEmpty() ? done : before;
+    }
+
+    private void decide() {
+        boolean isEnough = selector.hasRevisedCore()
+                && selector.coreRows() <= plan.limits().enoughRows();
+        due = selector.takeLookups();
+        if (due.isEmpty() && !isEnough) {
+            due = selector.inward();
+            seeding = due.isEmpty() ? linkToSeed().orElse(null) : null;
+        }
+        if (due.isEmpty() && seeding == null) {
+            due = selector.outward(isEnough);
+        }
+    }
+
+    private Optional<Junction> linkToSeed() {
+        long rows = selector.coreRows();
+        boolean pays = seeded.size() < MOST_SEEDINGS
+                && rows >= plan.limits().leastMaskedRows()
+                && rows <= plan.limits().mostMaskedRows()
+                && rows < WORTH_SEEDING_AGAIN * rowsWhenSeeded;
+        return selector.liveJunctions()
+                .filter(junction -> pays && cyclicEnds(junction).findAny().isPresent())
+                .min(Comparator.<Junction, Boolean>comparing(seeded::contains)
+                        .thenComparingLong(junction -> cyclicEnds(junction)
+                                .mapToLong(end -> counts.rows(end.atoms))
+                                .min()
+                                .orElseThrow()));
+    }
+
+    /** Later seedings have fewer rows, so the memory for the first serves them too. */
+    private List<ShardOperation> seed() {
+        List<ShardOperation> before = new ArrayList<>(updates(seeds()));
+        if (rowsWhenSeeded == Long.MAX_VALUE) {
+            before.add(new AwaitMemory(selector.coreRows()));
+        }
+        rowsWhenSeeded = selector.coreRows();
+        if (!before.isEmpty()) {
+            return before;
+        }
+        seeded.add(seeding);
+        return done = List.of(new SeedMasks(component.atoms(), seeds(), seeded.size()));
+    }
+
+    private List<AtomCopy> seeds() {
+        return cyclicEnds(seeding)
+                .flatMap(end -> counts.withoutEmpty(end.atoms).stream())
+                .toList();
+    }
+
+    private static Stream<End> cyclicEnds(Junction junction) {
+        return junction.inner().stream().filter(end -> end.isCyclic);
+    }
+
+    /** What is left to do once revising has stopped. */
+    private List<ShardOperation> finish() {
+        List<ShardOperation> scans = scans(false);
+        Stream<AtomCopy> linked = component.links().stream()
+                .filter(link -> plan.limits().coversOthers())
+                .flatMap(link -> link.atoms().stream());
+        Stream<AtomCopy> read = component.atoms().stream()
+                .map(atom -> new AtomCopy(atom, plan.atoms().get(atom).readCopy()))
+                .filter(rows -> rows.copy() >= 0);
+        return scans.isEmpty()
+                ? updates(counts.withoutEmpty(Stream.concat(linked, read).toList()))
+                : scans;
+    }
+
+    /** @param isLast whether there is no time for transfers, so that an atom must be scanned in the copy that is read */
+    private List<ShardOperation> scans(boolean isLast) {
+        List<ShardOperation> scans = new ArrayList<>();
+        for (int atom : component.atoms()) {
+            int readCopy = plan.atoms().get(atom).readCopy();
+            var rows = new AtomCopy(
+                    atom,
+                    readCopy >= 0
+                            ? readCopy
+                            : plan.sourceCopies(atom)
+                                    .findFirst()
+                                    .map(AtomCopy::copy)
+                                    .orElse(0));
+            boolean isKnown = isLast && readCopy >= 0 ? counts.isKnown(rows) : counts.isKnown(atom);
+            if (!isKnown && !counts.isEmpty(atom) && plan.usesSurvivors(atom)) {
+                scans.add(new Scan(rows));
+            }
+        }
+        return scans;
+    }
+
+    /** A transfer is received in the pass after it, so a component cannot end with one. */
+    private List<ShardOperation> orRecount(List<ShardOperation> operations) {
+        return operations.isEmpty() && counts.awaitsAny(component.atoms()) ? List.of(new Count()) : operations;
+    }
+
+    private List<ShardOperation> updates(List<AtomCopy> wanted) {
+        return wanted.stream().flatMap(rows -> counts.update(rows).stream()).toList();
+    }
+}
