@@ -59,10 +59,7 @@ public final class GridPlanner {
 
     /** The loops for a join that is not cut into cells at all. */
     public static JoinOrder orderOfOneCell(JoinQuery query, List<AtomStatistics> profiles) {
-        var statistics = new RelationStatistics(query, profiles);
-        GridScheme scheme = new GridSchemeEnumerator(statistics, List.of()).separate();
-        return new JoinOrderOptimizer(new SelectivityEstimator(statistics))
-                .best(ShareSearch.best(statistics, scheme, 1));
+        return new JoinOrderOptimizer(new SelectivityEstimator(new RelationStatistics(query, profiles))).forOneThread();
     }
 
     /** About what {@link #plan} would ship, found quickly. */
@@ -198,7 +195,7 @@ public final class GridPlanner {
         double requests =
                 capacity.machines() * Math.min(4.0, shares.scheme().atomGroups().size());
         double indexing = fits(shares)
-                ? PartialJoinOrder.INDEX_NANOS * shares.indexed() + VISIT_NANOS * shares.visits()
+                ? JoinOrderCost.INDEX_NANOS * shares.indexed() + VISIT_NANOS * shares.visits()
                 : spillCosts
                         .cheapest(shares, orderOptimizer.atoms(), forRecovery(shares))
                         .nanos();

@@ -1,15 +1,12 @@
 package hypercube.core.plan;
 
-import hypercube.core.query.JoinQuery;
 import java.util.Arrays;
 
 /**
- * Estimates the partial tuples that a {@link PartialJoinOrder} has produced in one region: how many there are, and how
- * many rows of each atom agree with one. Columns are taken to be independent of each other.
+ * Estimates how many rows of each atom agree with a partial tuple of a {@link PartialJoinOrder} in one region, and so
+ * what each step does to the number of tuples. Columns are taken to be independent of each other.
  */
 final class IntermediateCardinality {
-    private static final double MOST_TUPLES = 1e100;
-
     private final SelectivityEstimator selectivity;
     /** By variable. */
     private final double[] shares;
@@ -19,7 +16,6 @@ final class IntermediateCardinality {
     private final double[] values;
 
     private final int[] binders;
-    private double tuples = 1;
 
     IntermediateCardinality(SelectivityEstimator selectivity, double[] shares) {
         this.selectivity = selectivity;
@@ -36,20 +32,6 @@ final class IntermediateCardinality {
         matches = before.matches.clone();
         values = before.values.clone();
         binders = before.binders.clone();
-        tuples = before.tuples;
-    }
-
-    double tuples() {
-        return tuples;
-    }
-
-    /** The tuples, with the rows of these atoms multiplied out. */
-    double combinations(long atoms) {
-        double combinations = tuples;
-        for (int atom : JoinQuery.members(atoms)) {
-            combinations = Math.min(MOST_TUPLES, combinations * matches[atom]);
-        }
-        return combinations;
     }
 
     double matches(int atom) {
@@ -76,14 +58,11 @@ final class IntermediateCardinality {
         return Math.min(present, expected(atom, variable));
     }
 
-    void grow(double factor) {
-        tuples = Math.max(1 / MOST_TUPLES, Math.min(MOST_TUPLES, tuples * factor));
-    }
-
-    void propose(int atom, int variable) {
+    /** Returns by how much that multiplies the tuples. */
+    double propose(int atom, int variable) {
         double proposals = proposals(atom, variable);
-        grow(proposals);
         matches[atom] /= proposals;
+        return proposals;
     }
 
     void bind(int variable, int binder) {
@@ -91,15 +70,16 @@ final class IntermediateCardinality {
         values[variable] = distinct(binder, variable);
     }
 
-    void narrow(int atom, int variable) {
+    /** Returns the fraction of the tuples that is left. */
+    double narrow(int atom, int variable) {
         double passing = passing(atom, variable);
-        grow(passing);
         matches[atom] = expected(atom, variable) / passing;
         values[variable] = Math.min(values[variable], distinct(atom, variable));
+        return passing;
     }
 
     /** The rows that a lookup finds, on average. */
-    private double expected(int atom, int variable) {
+    double expected(int atom, int variable) {
         double skew = selectivity.skew(atom, binders[variable], variable);
         return matches[atom] * Math.min(1, skew / Math.max(values[variable], distinct(atom, variable)));
     }

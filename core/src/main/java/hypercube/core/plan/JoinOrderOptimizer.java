@@ -9,43 +9,51 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * Chooses the order of a cell's loops, by a beam search over {@link PartialJoinOrder}s. Its guesses cost time when wrong, and never
- * rows.
+ * Chooses the order of a cell's loops among those that {@link JoinOrderSearch} finds, and how slices divide it. Its
+ * guesses cost time when wrong, and never rows.
  */
 final class JoinOrderOptimizer {
-    /** The beam is this wide over the square of the atoms, so that the search takes about as long for any query. */
-    private static final int EFFORT = 1024;
-
-    /** Enough to compare grids by. */
-    private static final int HASTY_EFFORT = 128;
-
     private static final double HEAVY_FRACTION = 1.0 / PartRange.COUNT;
     private static final double WORTH_GROUPING_ROWS = 8;
 
     private final SelectivityEstimator selectivity;
-    private final PartialJoinOrder unshared;
+    private final double[] noShares;
+    /** The good orders for a join without a grid. Grids are compared by these alone. */
+    private final List<List<JoinOrder.Step>> orders;
+
+    private final JoinOrderCost unshared;
     private final Map<List<Double>, Double> loopNanos = new HashMap<>();
 
     JoinOrderOptimizer(SelectivityEstimator selectivity) {
         this.selectivity = selectivity;
-        this.unshared = cheapest(
-                Arrays.stream(selectivity.holders).mapToDouble(any -> 1).toArray(), EFFORT);
+        this.noShares = Arrays.stream(selectivity.holders).mapToDouble(any -> 1).toArray();
+        this.orders = JoinOrderSearch.orders(selectivity, noShares);
+        this.unshared = cheapest(orders, noShares);
     }
 
     JoinOrder best(ShareAssignment shares) {
         double[] byVariable = shares.byVariable();
-        PartialJoinOrder partial = cheapest(byVariable, EFFORT);
-        List<JoinOrder.Step> steps = new ArrayList<>(partial.steps());
+        return Arrays.equals(byVariable, noShares)
+                ? sliced(unshared, noShares)
+                : sliced(cheapest(JoinOrderSearch.orders(selectivity, byVariable), byVariable), byVariable);
+    }
+
+    /** One thread has no straggler to wait for. */
+    JoinOrder forOneThread() {
+        return sliced(cheapest(orders, noShares, JoinOrderCost::nanos), noShares);
+    }
+
+    private JoinOrder sliced(JoinOrderCost order, double[] byVariable) {
+        List<JoinOrder.Step> steps = new ArrayList<>(order.steps());
         var first = (JoinOrder.Scan) steps.get(0);
         if (first.binds().isEmpty()) {
-            return new JoinOrder(steps, SlicePartitioner.WITHOUT_KEY, partial.seldomRead());
+            return new JoinOrder(steps, SlicePartitioner.WITHOUT_KEY, order.seldomRead());
         }
         List<Integer> binds = first.binds().stream()
                 .sorted(Comparator.comparingInt((Integer variable) -> distance(steps, variable))
@@ -58,7 +66,7 @@ final class JoinOrderOptimizer {
                 || selectivity.rows(first.atom()) >= WORTH_GROUPING_ROWS * selectivity.distinct(first.atom(), key);
         var partitioner = new SlicePartitioner(
                 grouped, heavy(steps, key, byVariable), selectivity.slots(first.atom(), key), false);
-        return new JoinOrder(steps, partitioner, partial.seldomRead());
+        return new JoinOrder(steps, partitioner, order.seldomRead());
     }
 
     /** What the loops of all regions take together, if no band repeats a row. */
@@ -66,7 +74,7 @@ final class JoinOrderOptimizer {
         double[] byVariable = shares.byVariable();
         return loopNanos.computeIfAbsent(
                 Arrays.stream(byVariable).boxed().toList(),
-                key -> cheapest(byVariable, HASTY_EFFORT).loopNanos()
+                key -> cheapest(orders, byVariable).loopNanos()
                         * Arrays.stream(byVariable).reduce(1, (left, right) -> left * right));
     }
 
@@ -114,24 +122,15 @@ final class JoinOrderOptimizer {
                 .orElseThrow();
     }
 
-    private PartialJoinOrder cheapest(double[] shares, int effort) {
-        int width = Math.max(1, effort / selectivity.query.size() / selectivity.query.size());
-        PartialJoinOrder best = null;
-        for (List<PartialJoinOrder> beam = List.of(new PartialJoinOrder(selectivity, shares)); !beam.isEmpty(); ) {
-            List<PartialJoinOrder> longer = new ArrayList<>();
-            for (PartialJoinOrder partial : beam) {
-                List<PartialJoinOrder> candidates = partial.extensions();
-                longer.addAll(candidates);
-                PartialJoinOrder whole = candidates.isEmpty() ? partial.finished() : null;
-                best = whole != null && (best == null || whole.price() < best.price()) ? whole : best;
-            }
-            Set<Object> places = new HashSet<>();
-            beam = longer.stream()
-                    .sorted(Comparator.comparingDouble(PartialJoinOrder::price))
-                    .filter(partial -> places.add(partial.place()))
-                    .limit(width)
-                    .toList();
-        }
-        return best;
+    private JoinOrderCost cheapest(List<List<JoinOrder.Step>> candidates, double[] shares) {
+        return cheapest(candidates, shares, JoinOrderCost::price);
+    }
+
+    private JoinOrderCost cheapest(
+            List<List<JoinOrder.Step>> candidates, double[] shares, ToDoubleFunction<JoinOrderCost> cost) {
+        return candidates.stream()
+                .map(steps -> new JoinOrderCost(selectivity, shares, steps))
+                .min(Comparator.comparingDouble(cost))
+                .orElseThrow();
     }
 }

@@ -1,22 +1,15 @@
 package hypercube.core.plan;
 
 import hypercube.core.query.Atom;
-import hypercube.core.query.InequalityBound;
 import hypercube.core.query.JoinQuery;
 import hypercube.core.query.Measure;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
+import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /** Estimates from the statistics how likely rows of two atoms are to match, on keys and on bounds. */
 final class SelectivityEstimator {
-    private static final int TRIED_PAIRS = 512;
     /** A slot with this many times the usual rows has a heavy value. */
     private static final double HEAVY = 2;
 
@@ -25,15 +18,29 @@ final class SelectivityEstimator {
     final long[] holders;
     /** By atom. */
     final int[][] variables;
-    /** The atoms that a condition or a bound reads. */
+    /** By atom, its variables, from that with the most values. */
+    final int[][] finestFirst;
+    /** The atoms that a condition reads. */
     final long tested;
+    /** The atoms of each condition that is tested as soon as it can be. */
+    final long[] earlyConditions;
+    /**
+     * The atoms that may be worth scanning before the last loops. Their rows can drop a tuple, or else are only read to
+     * confirm a key and can then be forgotten.
+     */
+    final long scannedEarly;
+    /** By atom, the others that a condition reads with it, unless that only confirms a key. */
+    final long[] ties;
 
     private final RelationStatistics statistics;
     private final double[][] distinct;
     private final Slots[][] slots;
-    private final Map<List<Integer>, Double> skews = new HashMap<>();
-    /** By atom and each of its measures: the fraction of pairs that its bounds with each other atom let through. */
-    private final List<Map<Measure, double[]>> passing = new ArrayList<>();
+    /** By atom, the others that it has a bound with. */
+    private final long[] bounded;
+    /** By variable and two atoms, or 0 until it is asked for. */
+    private final double[][][] skews;
+    /** By atom and the atom that confines it, or null until it is asked for. */
+    private final Confinement[][] confinements;
 
     private record Slots(long[] counts, double total, int[] heavy) {
         static Slots of(long[] counts) {
@@ -64,7 +71,6 @@ final class SelectivityEstimator {
         this.distinct = new double[query.size()][holders.length];
         this.slots = new Slots[query.size()][holders.length];
         for (int atom = 0; atom < query.size(); atom++) {
-            passing.add(new LinkedHashMap<>());
             for (int position = 0; position < variables[atom].length; position++) {
                 distinct[atom][variables[atom][position]] =
                         statistics.profile(atom).distinct(position);
@@ -72,11 +78,41 @@ final class SelectivityEstimator {
                         statistics.profile(atom).histograms().get(position).slots());
             }
         }
-        long atoms = query.conditions().stream()
+        this.bounded = new long[query.size()];
+        query.bounds().forEach(bound -> connect(bounded, bound.atoms()));
+        this.ties = new long[query.size()];
+        for (JoinQuery.Condition condition : query.conditions()) {
+            long atoms = condition.atoms();
+            if (!condition.late()
+                    || IntStream.of(JoinQuery.members(atoms)).anyMatch(atom -> (bounded[atom] & atoms) != 0)) {
+                connect(ties, atoms);
+            }
+        }
+        this.tested = query.conditions().stream()
                 .mapToLong(JoinQuery.Condition::atoms)
                 .reduce(0, (a, b) -> a | b);
-        this.tested = query.bounds().stream().mapToLong(InequalityBound::atoms).reduce(atoms, (a, b) -> a | b);
-        measureBounds();
+        this.earlyConditions = query.conditions().stream()
+                .filter(condition -> !condition.late())
+                .mapToLong(JoinQuery.Condition::atoms)
+                .toArray();
+        this.scannedEarly = JoinQuery.setOf(IntStream.range(0, query.size())
+                .filter(atom -> (bounded[atom] | ties[atom]) != 0
+                        || JoinQuery.has(tested, atom) && !query.atom(atom).listed()));
+        this.finestFirst = IntStream.range(0, query.size())
+                .mapToObj(atom -> IntStream.of(variables[atom])
+                        .boxed()
+                        .sorted(Comparator.comparingDouble(variable -> -distinct[atom][variable]))
+                        .mapToInt(Integer::intValue)
+                        .toArray())
+                .toArray(int[][]::new);
+        this.confinements = new Confinement[query.size()][query.size()];
+        this.skews = new double[holders.length][][];
+    }
+
+    private static void connect(long[] neighbours, long atoms) {
+        for (int atom : JoinQuery.members(atoms)) {
+            neighbours[atom] |= atoms & ~(1L << atom);
+        }
     }
 
     double distinct(int atom, int variable) {
@@ -117,7 +153,9 @@ final class SelectivityEstimator {
 
     /** How many times more pairs of two atoms agree on a variable than averages say, because busy values are busy in both. */
     double skew(int atom, int other, int variable) {
-        return skews.computeIfAbsent(List.of(Math.min(atom, other), Math.max(atom, other), variable), key -> {
+        skews[variable] = skews[variable] == null ? new double[query.size()][query.size()] : skews[variable];
+        double[][] known = skews[variable];
+        if (known[atom][other] == 0) {
             Slots left = slots[atom][variable];
             Slots right = slots[other][variable];
             int[] heavy = IntStream.concat(IntStream.of(left.heavy), IntStream.of(right.heavy))
@@ -127,8 +165,10 @@ final class SelectivityEstimator {
                     .mapToDouble(slot -> left.excess(slot) * right.excess(slot))
                     .sum();
             double values = Math.max(distinct[atom][variable], distinct[other][variable]);
-            return Math.max(1, agreeing(left, right, heavy) * values) + hubs * values;
-        });
+            known[atom][other] =
+                    known[other][atom] = Math.max(1, agreeing(left, right, heavy) * values) + hubs * values;
+        }
+        return known[atom][other];
     }
 
     /**
@@ -154,52 +194,40 @@ final class SelectivityEstimator {
     }
 
     /** What bounds with some scanned atoms leave of an atom's rows: all of them, and those on the best measure to seek by. */
-    record Confinement(double passing, Measure seek, double sought) {}
+    record Confinement(double passing, Measure seek, double sought) {
+        static final Confinement NONE = new Confinement(1, null, 1);
 
+        Confinement and(Confinement other) {
+            Confinement narrower = other.sought < sought ? other : this;
+            return new Confinement(Math.min(passing, other.passing), narrower.seek, narrower.sought);
+        }
+    }
+
+    /** A bound that only follows from others adds nothing to them, so it counts only where there are none. */
     Confinement confinement(int atom, long scanned) {
-        var best = new Confinement(1, null, 1);
-        for (var entry : passing.get(atom).entrySet()) {
-            double tightest = 1;
-            for (int other : JoinQuery.members(scanned)) {
-                tightest = Math.min(tightest, entry.getValue()[other]);
-            }
-            best = tightest < best.sought
-                    ? new Confinement(best.passing * tightest, entry.getKey(), tightest)
-                    : new Confinement(best.passing * tightest, best.seek, best.sought);
+        long others = bounded[atom] & scanned;
+        var tightest = Confinement.NONE;
+        for (long left = (others & ties[atom]) == 0 ? others : others & ties[atom]; left != 0; left &= left - 1) {
+            tightest = tightest.and(between(atom, Long.numberOfTrailingZeros(left)));
         }
-        return best;
+        return tightest;
     }
 
-    private void measureBounds() {
-        Map<Measure, double[]> values = new HashMap<>();
-        Map<List<Measure>, BitSet> failing = new LinkedHashMap<>();
-        for (InequalityBound bound : query.bounds()) {
-            double[] lows = values.computeIfAbsent(bound.low(), this::values);
-            double[] highs = values.computeIfAbsent(bound.high(), this::values);
-            for (var pair : List.of(List.of(bound.low(), bound.high()), List.of(bound.high(), bound.low()))) {
-                BitSet failed = failing.computeIfAbsent(pair, key -> new BitSet());
-                for (int i = 0; i < TRIED_PAIRS; i++) {
-                    failed.set(i, failed.get(i) || lows[i] > bound.ceiling(highs[i]));
-                }
-            }
-        }
-        failing.forEach((pair, failed) -> {
-            double[] byAtom = passing.get(pair.get(0).atom()).computeIfAbsent(pair.get(0), own -> {
-                double[] all = new double[query.size()];
-                Arrays.fill(all, 1);
-                return all;
+    private Confinement between(int atom, int other) {
+        if (confinements[atom][other] == null) {
+            long both = 1L << atom | 1L << other;
+            var between = query.bounds().stream()
+                    .filter(bound -> bound.atoms() == both)
+                    .toList();
+            var measured = BoundSelectivity.of(statistics, Math.min(atom, other), Math.max(atom, other), between);
+            confinements[atom][other] = confinements[other][atom] = new Confinement(measured.all(), null, 1);
+            measured.byMeasure().forEach((measure, passing) -> {
+                int partner = atom + other - measure.atom();
+                confinements[measure.atom()][partner] =
+                        confinements[measure.atom()][partner].and(new Confinement(1, measure, passing));
             });
-            double passed = (TRIED_PAIRS - failed.cardinality() + 0.5) / (TRIED_PAIRS + 0.5);
-            byAtom[pair.get(1).atom()] = Math.min(byAtom[pair.get(1).atom()], passed);
-        });
-    }
-
-    private double[] values(Measure measure) {
-        long[] words = statistics.profile(measure.atom()).sample().column(measure.column());
-        return new SplittableRandom(measure.atom())
-                .ints(TRIED_PAIRS, 0, words.length)
-                .mapToDouble(entry -> measure.value(words[entry]))
-                .toArray();
+        }
+        return confinements[atom][other];
     }
 
     double rows(int atom) {
