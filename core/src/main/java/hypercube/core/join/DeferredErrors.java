@@ -18,17 +18,21 @@ final class DeferredErrors {
         this.host = host;
     }
 
-    /** Tests a condition on partial tuples. */
-    TupleFilter lenient(int condition, TupleBatchView tuples) {
+    boolean anyRaised() {
+        return !raised.isEmpty();
+    }
+
+    /** The test of a condition on partial tuples. */
+    BooleanSupplier lenient(int condition, TupleBatchView tuples) {
         BooleanSupplier test = host.condition(condition, tuples.cursors);
-        return tuples.check(() -> {
+        return () -> {
             try {
                 return test.getAsBoolean();
             } catch (Exception error) {
                 raised.set(condition);
                 return true;
             }
-        });
+        };
     }
 
     /** Tests it on finished tuples, which costs nothing until it has raised an error. */

@@ -32,6 +32,17 @@ public record JoinOrder(List<Step> steps, SlicePartitioner partitioner, long sel
         return new JoinOrder(steps, partitioner.whileSifting(), seldomRead);
     }
 
+    /** The atoms that any of the steps works on. */
+    static long atomsOf(List<Step> steps) {
+        long atoms = 0;
+        for (Step step : steps) {
+            atoms |= step instanceof Intersect intersect
+                    ? intersect.atoms
+                    : 1L << (step instanceof Scan scan ? scan.atom : ((Narrow) step).atom);
+        }
+        return atoms;
+    }
+
     /** All the query's atoms, as the steps come to them. */
     public int[] atoms(JoinQuery query) {
         IntStream reached = steps.stream()

@@ -12,7 +12,8 @@ import java.util.stream.IntStream;
 
 /**
  * The local join: nested loops that each bind a variable or take a row. Nearly every step misses the cache, so each loop
- * works on a batch of partial tuples, whose misses overlap. There is no other intermediate result.
+ * works on a batch of partial tuples, whose misses overlap. The only other intermediate results are the
+ * bounded tables of the {@link MergeLoop}s.
  *
  * <p>One thread uses one of these for region after region. After {@link #next}, the cursors stand on the tuple's rows.
  */
@@ -53,7 +54,11 @@ public final class LocalJoin {
     private final TupleBatchView output;
     private final long[] counts;
     private int depth = -1;
+    /** The loops outside this one have ended. */
+    private int outermost;
+
     private int untilPulse;
+    private long partialTuples;
 
     public LocalJoin(JoinQuery query, JoinOrder order, Host host, int batchRows) {
         this.query = query;
@@ -72,6 +77,7 @@ public final class LocalJoin {
                 Math.min(batchRows, Math.min(MAX_BATCH_ROWS, MAX_BATCH_RANGES / query.size())));
         this.output = new TupleBatchView(query, tries, nest.innermost().batch());
         this.counts = new long[output.batch.capacity];
+        this.outermost = nest.levels.size();
     }
 
     public JoinQuery query() {
@@ -108,7 +114,7 @@ public final class LocalJoin {
             nest.root.blank(trie.atom)[0] = divides ? trie.index.of(parts) : trie.index.all();
         }
         nest.root.size = 1;
-        depth = 0;
+        depth = outermost = 0;
         nest.levels.get(0).loop().open();
     }
 
@@ -121,12 +127,18 @@ public final class LocalJoin {
         return counts[output.current];
     }
 
+    /** How many tuples all the loops have formed so far, which measures their work. */
+    public long partialTuples() {
+        return partialTuples;
+    }
+
     /** Lets go of the rows and indexes. */
     public void release() {
         depth = -1;
+        outermost = nest.levels.size();
         output.batch.clear();
         output.reset();
-        nest.levels.forEach(level -> level.loop().forget());
+        nest.levels.forEach(LoopNest.Level::forget);
         for (AtomTrie trie : tries) {
             trie.index = null;
         }
@@ -144,7 +156,7 @@ public final class LocalJoin {
     private boolean nextBatch() {
         output.current = 0;
         output.reset();
-        while (depth >= 0) {
+        while (depth >= outermost || flush()) {
             host.stopIfCancelled();
             if (--untilPulse < 0) {
                 untilPulse = BATCHES_BETWEEN_PULSES;
@@ -165,7 +177,20 @@ public final class LocalJoin {
         return false;
     }
 
-    private static boolean survives(LoopNest.Level level) {
+    /** Goes on from the next loop that has held tuples back, if there is one. */
+    private boolean flush() {
+        while (outermost < nest.levels.size() - 1) {
+            if (nest.levels.get(++outermost).loop().flush()) {
+                depth = outermost;
+                return true;
+            }
+        }
+        depth = -1;
+        return false;
+    }
+
+    private boolean survives(LoopNest.Level level) {
+        partialTuples += level.loop() instanceof MergeLoop ? 0 : level.batch().size;
         for (int check = 0; check < level.checks().size() && level.batch().size > 0; check++) {
             level.checks().get(check).apply(level.batch());
         }
@@ -174,9 +199,20 @@ public final class LocalJoin {
 
     /** Atoms that were never scanned, and rows that stand for several, are multiplied out here. */
     private void multiply(TupleBatch batch) {
-        Arrays.fill(counts, 0, batch.size, 1);
+        if (nest.spent() == 0) {
+            Arrays.fill(counts, 0, batch.size, 1);
+        } else {
+            long[] merged = batch.counts();
+            for (int i = 0; i < batch.size; i++) {
+                if (merged[i] == MergeLoop.TOO_MANY) {
+                    throw new ArithmeticException("long overflow");
+                }
+                counts[i] = merged[i];
+            }
+        }
         for (AtomTrie trie : tries) {
-            if (!JoinQuery.has(nest.scanned(), trie.atom) || trie.index.input.weights() != null) {
+            boolean isOneRow = JoinQuery.has(nest.scanned(), trie.atom) && trie.index.input.weights() == null;
+            if (!isOneRow && !JoinQuery.has(nest.spent(), trie.atom)) {
                 long[] ranges = batch.ranges(trie.atom);
                 for (int i = 0; i < batch.size; i++) {
                     counts[i] = Math.multiplyExact(counts[i], trie.index.weight(ranges[i]));

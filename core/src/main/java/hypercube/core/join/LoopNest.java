@@ -4,15 +4,22 @@ import hypercube.core.query.InequalityBound;
 import hypercube.core.query.JoinQuery;
 import hypercube.core.query.Measure;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** The loops of an order, each with its batch and with the checks that can be made there. */
 final class LoopNest {
-    record Level(JoinLoop loop, TupleBatch batch, List<TupleFilter> checks) {}
+    record Level(JoinLoop loop, TupleBatch batch, List<TupleFilter> checks) {
+        void forget() {
+            loop.forget();
+            checks.forEach(TupleFilter::forget);
+        }
+    }
 
     /** One tuple, with all the rows that are to be joined. */
     final TupleBatch root;
@@ -29,6 +36,9 @@ final class LoopNest {
     private final int[] depths;
 
     private long scanned;
+    /** The atoms whose rows a merge has counted. */
+    private long spent;
+
     private final BitSet tested = new BitSet();
 
     LoopNest(JoinQuery query, JoinOrder order, AtomTrie[] tries, LocalJoin.Host host, int capacity) {
@@ -37,12 +47,14 @@ final class LoopNest {
         this.errors = new DeferredErrors(host);
         this.capacity = capacity;
         this.root = new TupleBatch(null, query.size(), 1);
+        this.root.ownCounts()[0] = 1;
         this.values = new TupleValue[query.variables().size()];
         this.depths = new int[query.size()];
         long everScanned = JoinQuery.setOf(order.steps().stream()
                 .filter(JoinOrder.Scan.class::isInstance)
                 .mapToInt(scan -> ((JoinOrder.Scan) scan).atom()));
-        for (JoinOrder.Step step : order.steps()) {
+        for (int at = 0; at < order.steps().size(); at++) {
+            JoinOrder.Step step = order.steps().get(at);
             if (step instanceof JoinOrder.Narrow narrow) {
                 var probe = new IndexProbe(
                         values[narrow.variable()], tries[narrow.atom()], depths[narrow.atom()]++, capacity);
@@ -50,6 +62,9 @@ final class LoopNest {
                 continue;
             }
             addConditions(everScanned);
+            addMerge(
+                    order.steps().subList(0, at),
+                    order.steps().subList(at, order.steps().size()));
             TupleBatch outer = levels.isEmpty() ? root : innermost().batch;
             TupleBatch batch = outer.inner(capacity);
             JoinLoop loop = step instanceof JoinOrder.Scan scan
@@ -64,6 +79,10 @@ final class LoopNest {
 
     long scanned() {
         return scanned;
+    }
+
+    long spent() {
+        return spent;
     }
 
     Level innermost() {
@@ -115,8 +134,45 @@ final class LoopNest {
             if (!tested.get(index) && ((condition.late() ? everScanned : condition.atoms()) & ~scanned) == 0) {
                 tested.set(index);
                 tuples = tuples == null ? new TupleBatchView(query, tries, innermost().batch) : tuples;
-                innermost().checks.add(errors.lenient(index, tuples));
+                innermost().checks.add(test(index, tuples));
             }
         }
+    }
+
+    private TupleFilter test(int condition, TupleBatchView tuples) {
+        return new ConditionFilter(
+                query.conditions().get(condition).atoms(), tries, tuples, errors.lenient(condition, tuples));
+    }
+
+    /** Tuples are merged between two loops if an atom has been spent, and a variable has yet to be bound. */
+    private void addMerge(List<JoinOrder.Step> before, List<JoinOrder.Step> after) {
+        long needed = JoinOrder.atomsOf(after)
+                | JoinQuery.setOf(IntStream.range(0, query.size())
+                        .filter(atom -> query.atom(atom).listed()));
+        for (JoinQuery.Condition condition : query.conditions()) {
+            needed |= (condition.atoms() & ~scanned) == 0 ? 0 : condition.atoms();
+        }
+        long touched = JoinOrder.atomsOf(before);
+        long newlySpent = touched & ~needed & ~spent;
+        if (newlySpent == 0 || levels.size() < 2 || Arrays.stream(values).allMatch(Objects::nonNull)) {
+            return;
+        }
+        spent |= newlySpent;
+        List<TupleValue> owed = after.stream()
+                .map(step -> step instanceof JoinOrder.Narrow narrow ? values[narrow.variable()] : null)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        TupleBatch outer = innermost().batch;
+        var tuples = new TupleBatchView(query, tries, outer);
+        List<TupleFilter> tests = IntStream.range(0, query.conditions().size())
+                .filter(index ->
+                        !tested.get(index) && (query.conditions().get(index).atoms() & spent) != 0)
+                .mapToObj(index -> test(index, tuples))
+                .toList();
+        var frontier = new MergeLoop.Frontier(
+                ((JoinOrder.Scan) before.get(0)).atom(), touched, spent, newlySpent, owed, tests);
+        TupleBatch batch = outer.inner(capacity);
+        levels.add(new Level(new MergeLoop(root, outer, batch, tries, frontier, errors), batch, List.of()));
     }
 }

@@ -15,10 +15,14 @@ final class TupleBatch {
     final int[] passed;
 
     int size;
+    /** The atoms on which all its tuples have met every condition, because a merge has tested them. */
+    long confirmed;
 
     private final TupleBatch outer;
     private final long[][] ranges;
     private long present;
+    private long[] counts;
+    private boolean ownsCounts;
 
     TupleBatch(TupleBatch outer, int atoms, int capacity) {
         this.outer = outer;
@@ -36,6 +40,7 @@ final class TupleBatch {
     void clear() {
         size = 0;
         present = 0;
+        confirmed = outer.confirmed;
     }
 
     long[] ranges(int atom) {
@@ -55,6 +60,24 @@ final class TupleBatch {
         present |= 1L << atom;
         ranges[atom] = ranges[atom] == null ? new long[capacity + SPARE] : ranges[atom];
         return ranges[atom];
+    }
+
+    /** For how many tuples each one stands. The array holds until the batch changes. */
+    long[] counts() {
+        if (!ownsCounts) {
+            long[] inherited = outer.counts();
+            counts = counts == null ? new long[capacity] : counts;
+            for (int i = 0; i < size; i++) {
+                counts[i] = inherited[parents[i]];
+            }
+        }
+        return counts;
+    }
+
+    /** The counts, for the caller to fill from now on. No tuple of such a batch may be dropped. */
+    long[] ownCounts() {
+        ownsCounts = true;
+        return counts = new long[capacity];
     }
 
     /** Drops all but the first so many of {@link #passed}. */
