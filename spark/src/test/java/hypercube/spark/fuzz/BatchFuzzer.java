@@ -2,11 +2,15 @@ package hypercube.spark.fuzz;
 
 import hypercube.spark.ExecutorProcesses;
 import hypercube.spark.Hypercube;
+import hypercube.spark.LocalSpark;
+import hypercube.spark.fuzz.Cases.Grammar;
 import hypercube.spark.fuzz.Verdict.Failed;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,11 +42,13 @@ public final class BatchFuzzer {
 
     private final FuzzTally tally = new FuzzTally();
     private final SparkSession cluster;
+    private final boolean isLayered;
     private final ExecutorProcesses executors;
     private final Set<String> killed = ConcurrentHashMap.newKeySet();
     private final ExecutorService analysts;
 
-    private BatchFuzzer(SparkSession cluster, ExecutorService analysts) {
+    private BatchFuzzer(SparkSession cluster, boolean isLayered, ExecutorService analysts) {
+        this.isLayered = isLayered;
         this.cluster = cluster;
         this.executors = new ExecutorProcesses(cluster);
         this.analysts = analysts;
@@ -50,14 +56,16 @@ public final class BatchFuzzer {
 
     /** Exits with 0 only if the run {@linkplain #objections passes}. */
     public static void main(String[] arguments) throws Exception {
-        if (arguments.length != 5) {
-            System.err.println("Usage: BatchFuzzer FIRST-SEED COUNT THREADS EXECUTORS CORES-OF-EACH");
+        if (arguments.length != 4 && arguments.length != 6) {
+            System.err.println("Usage: BatchFuzzer batches|layered FIRST-SEED COUNT THREADS [EXECUTORS CORES-OF-EACH]");
             System.exit(2);
         }
-        int[] numbers = Stream.of(arguments).mapToInt(Integer::parseInt).toArray();
+        int[] numbers = Stream.of(arguments).skip(1).mapToInt(Integer::parseInt).toArray();
         List<String> objections;
-        try (var cluster = Fuzzer.cluster(numbers[3], numbers[4])) {
-            objections = objections(run(cluster, numbers[0], numbers[1], numbers[2]));
+        try (var cluster = numbers.length == 3 ? LocalSpark.session() : Fuzzer.cluster(numbers[3], numbers[4])) {
+            objections = arguments[0].equals("layered")
+                    ? runLayered(cluster, numbers[0], numbers[1], numbers[2]).objections()
+                    : objections(run(cluster, numbers[0], numbers[1], numbers[2]));
         }
         System.out.println(objections.isEmpty() ? "PASSED" : "FAILED: " + objections);
         System.exit(objections.isEmpty() ? 0 : 1);
@@ -65,7 +73,15 @@ public final class BatchFuzzer {
 
     /** @param threads how many queries run side by side */
     static FuzzTally run(SparkSession cluster, long first, long count, int threads) throws Exception {
-        var fuzzer = new BatchFuzzer(cluster, Executors.newFixedThreadPool(threads));
+        return run(new BatchFuzzer(cluster, false, Executors.newFixedThreadPool(threads)), first, count);
+    }
+
+    /** Runs batches of {@link LayeredQueries}. */
+    static FuzzTally runLayered(SparkSession cluster, long first, long count, int threads) throws Exception {
+        return run(new BatchFuzzer(cluster, true, Executors.newFixedThreadPool(threads)), first, count);
+    }
+
+    private static FuzzTally run(BatchFuzzer fuzzer, long first, long count) throws Exception {
         var next = new AtomicLong(first);
         Callable<Void> seeds = () -> {
             for (long seed; (seed = next.getAndIncrement()) < first + count; ) fuzzer.runSeed(seed);
@@ -94,24 +110,32 @@ public final class BatchFuzzer {
     private void runSeed(long seed) throws Exception {
         var dice = new Dice(seed);
         try (var engines = new Engines(cluster)) {
-            var cases = new Cases(engines, seed % NESTED_PERIOD == NESTED_PERIOD - 1, dice);
+            var cases = new Cases(engines, grammarOf(seed), dice);
             for (int batch = 0; batch < BATCHES_PER_SEED; batch++) {
-                var database = cases.database().afterAppends(batch, BATCHES_PER_SEED - 1);
-                var settings = Case.drawBatchSettings(dice);
+                var database = cases.afterAppends(batch, BATCHES_PER_SEED - 1);
+                var settings = isLayered ? Case.drawLayeredSettings(dice) : Case.drawBatchSettings(dice);
                 engines.load(database);
                 var trials = cases.related(dice, QUERIES_PER_BATCH, settings.containsKey(Case.ANSI)).stream()
                         .map(query -> new Case(database, settings, query));
+                boolean losesAnExecutor = engines.isCluster() && seed % LOSS_PERIOD == 0 && batch == 1;
+                Map<Case, Failed> novel;
                 try (var inUse = engines.use(settings)) {
                     var name = "Seed %d, batch %d".formatted(seed, batch);
-                    runBatch(
-                            name, engines, dice.shuffled(trials.toList()), seed % LOSS_PERIOD == 0 && batch == 1, dice);
+                    novel = runBatch(name, engines, dice.shuffled(trials.toList()), losesAnExecutor, dice);
                 }
+                novel.forEach((trial, failure) -> Fuzzer.reproduce(new Court(engines), seed, trial, failure));
             }
         }
     }
 
-    private void runBatch(String name, Engines engines, List<Case> trials, boolean losesAnExecutor, Dice dice)
-            throws Exception {
+    private Grammar grammarOf(long seed) {
+        if (isLayered) return Grammar.LAYERED;
+        return seed % NESTED_PERIOD == NESTED_PERIOD - 1 ? Grammar.NESTED : Grammar.BLOCKS;
+    }
+
+    /** Returns the failures that are among the first of their kind. */
+    private Map<Case, Failed> runBatch(
+            String name, Engines engines, List<Case> trials, boolean losesAnExecutor, Dice dice) throws Exception {
         trials.forEach(trial -> expect(engines, trial));
         var verdicts = trials.stream()
                 .map(trial -> analysts.submit(() -> hear(engines, trial)))
@@ -119,10 +143,15 @@ public final class BatchFuzzer {
         // The first queries wait for the layout, so a loss among them strikes while that is built.
         int lossBefore = dice.chance(0.3) ? 0 : dice.between(1, trials.size() / 2);
         var aim = new Dice(dice.between(0, 1 << 30));
+        var novel = new LinkedHashMap<Case, Failed>();
         for (int query = 0; query < trials.size(); query++) {
             if (losesAnExecutor && query == lossBefore) killAnExecutor(aim);
-            tally.record(name + ", query " + query, trials.get(query), await(verdicts.get(query)));
+            var verdict = await(verdicts.get(query));
+            int alike = tally.record(name + ", query " + query, trials.get(query), verdict);
+            if (verdict instanceof Failed failed && alike <= Fuzzer.REPRODUCTIONS_PER_KIND)
+                novel.put(trials.get(query), failed);
         }
+        return novel;
     }
 
     private static void expect(Engines engines, Case trial) {

@@ -54,6 +54,18 @@ record Case(Database database, Map<String, String> settings, Statement query) {
         return settings;
     }
 
+    /** More of these take the grid, or find their survivors too many for one task. Some leave every choice to the engine. */
+    static Map<String, String> drawLayeredSettings(Dice dice) {
+        var settings = drawBatchSettings(dice);
+        if (dice.chance(0.15)) settings.put("spark.hypercube.workers", "" + dice.between(2, 12));
+        if (dice.chance(0.2)) settings.put("spark.hypercube.cellMemory", "" + SCALE * dice.magnitude(2_000, 50_000));
+        if (dice.chance(0.2)) settings.remove("spark.hypercube.eager");
+        if (dice.chance(0.3)) settings.put(ZONE, "Europe/London");
+        // Validation takes a third of these long plans' time.
+        settings.put("spark.sql.planChangeValidation", "" + dice.chance(0.2));
+        return settings;
+    }
+
     Case withQuery(Statement query) {
         return new Case(database, settings, query);
     }

@@ -18,37 +18,61 @@ final class Cases {
 
     private static final int MOST_RELATIVES = 9;
 
+    enum Grammar {
+        /** Single blocks over the awkward types. */
+        BLOCKS,
+        /** Blocks in, under and beside SQL's other constructs. */
+        NESTED,
+        /** Paths whose hops are layers of those constructs. It is drawn only in batches. */
+        LAYERED
+    }
+
     private final Engines engines;
-    private final boolean nested;
+    private final Grammar grammar;
     private final Database database;
 
     /** @param number of the database, which serves the seeds from {@code number * SEEDS_PER_DATABASE} on */
     Cases(Engines engines, long number) {
-        this(engines, number % BLOCK_PERIOD != 0, new Dice(~number));
+        this(engines, number % BLOCK_PERIOD == 0 ? Grammar.BLOCKS : Grammar.NESTED, new Dice(~number));
     }
 
-    Cases(Engines engines, boolean nested, Dice dice) {
+    Cases(Engines engines, Grammar grammar, Dice dice) {
         this.engines = engines;
-        this.nested = nested;
-        this.database = nested ? Database.drawPlain(dice) : Database.draw(dice);
+        this.grammar = grammar;
+        this.database = switch (grammar) {
+            case BLOCKS -> Database.draw(dice);
+            case NESTED -> Database.drawPlain(dice);
+            case LAYERED -> Payments.draw(dice);
+        };
     }
 
     Database database() {
         return database;
     }
 
+    /** The tables as a batch finds them, when so many of their appends have been made. */
+    Database afterAppends(int made, int all) {
+        return (grammar == Grammar.LAYERED ? database : database.asSnapshots()).afterAppends(made, all);
+    }
+
     Case draw(long seed) throws SQLException {
         var dice = new Dice(seed);
         var settings = Case.drawSettings(dice);
         engines.load(database);
-        return new Case(database, settings, nested ? nestedQuery(dice) : block(dice, settings.containsKey(Case.ANSI)));
+        return new Case(
+                database,
+                settings,
+                grammar == Grammar.NESTED ? nestedQuery(dice) : block(dice, settings.containsKey(Case.ANSI)));
     }
 
     /** Queries for one batch, over whichever part of the database is loaded. Blocks come in groups of one shape. */
     List<Statement> related(Dice dice, int count, boolean wrapsOnOverflow) {
+        if (grammar == Grammar.LAYERED) {
+            return new LayeredQueries(dice, database, part -> isWorthLayering(dice, part)).draw(count);
+        }
         List<Statement> queries = new ArrayList<>();
         while (queries.size() < count) {
-            if (nested) {
+            if (grammar == Grammar.NESTED) {
                 var query = nestedQuery(dice);
                 queries.add(new NestedQuery(query.syntax(), query.form(), Action.COLLECT));
                 continue;
@@ -98,6 +122,13 @@ final class Cases {
             var query = NestedQuery.draw(dice, database, part -> isWorthwhile(dice, part.duckDb(), MOST_INNER_ROWS));
             if (isWorthwhile(dice, "(" + query.withoutCut() + ")", Court.MOST_ROWS)) return query;
         }
+    }
+
+    /** Whatever is built on an empty relation is empty too, so hardly any is kept. */
+    private boolean isWorthLayering(Dice dice, Syntax relation) {
+        int rows =
+                engines.count("FROM " + relation.duckDb(), 4 * MOST_INNER_ROWS).orElse(Integer.MAX_VALUE);
+        return rows == 0 ? dice.chance(0.03) : rows <= 4 * MOST_INNER_ROWS;
     }
 
     private boolean isWorthwhile(Dice dice, String relation, int most) {

@@ -122,7 +122,7 @@ record Court(Engines engines) {
                 .filter(Objects::nonNull)
                 .reduce((outer, inner) -> inner)
                 .map(name -> name.equals("INTERNAL_ERROR") ? firstWordsOf(error) : name)
-                .or(() -> thrownBySparksInliner(error));
+                .or(() -> thrownBySparksOptimiser(error));
     }
 
     /** Internal errors all have one name, and only their words tell them apart. Those before a column's id are stable. */
@@ -130,13 +130,13 @@ record Court(Engines engines) {
         return ExceptionUtils.getRootCauseMessage(error).split("[#\\d\\n]")[0];
     }
 
-    /** Spark misplaces some nested WITHs, and then fails with an error that has no name. */
-    private static Optional<String> thrownBySparksInliner(Throwable error) {
+    /** Some of Spark's rules fail with an error that has no name, as on nested WITHs. The rule then stands for it. */
+    private static Optional<String> thrownBySparksOptimiser(Throwable error) {
         return Stream.of(error.getStackTrace())
                 .map(StackTraceElement::getClassName)
-                .filter(name -> !name.startsWith("scala."))
+                .filter(name -> !name.startsWith("scala.") && !name.endsWith(".AttributeMap"))
                 .findFirst()
-                .filter(name -> name.endsWith(".optimizer.InlineCTE"));
+                .filter(name -> name.contains(".catalyst.optimizer."));
     }
 
     private static Agreed withTraitsOf(Outcome outcome, Agreed agreed) {

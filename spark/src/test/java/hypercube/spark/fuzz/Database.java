@@ -79,12 +79,17 @@ record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tab
                 keys, minorKeys, x, y, tables, counts.values().stream().reduce(2, Math::max));
     }
 
-    /** As snapshots, when so many of their appends have been made. */
+    Database asSnapshots() {
+        return withTables(tables.stream()
+                .map(table -> table.withStorage(Storage.SNAPSHOT, table.partitions()))
+                .toList());
+    }
+
+    /** When so many of their appends have been made. */
     Database afterAppends(int made, int all) {
         return withTables(tables.stream()
                 .map(table -> table.withRows(table.rows()
-                                .subList(0, table.rows().size() - table.rows().size() * (all - made) / (2 * all)))
-                        .withStorage(Storage.SNAPSHOT, table.partitions()))
+                        .subList(0, table.rows().size() - table.rows().size() * (all - made) / (2 * all))))
                 .toList());
     }
 
@@ -146,7 +151,7 @@ record Database(Keys keys, Keys minorKeys, Measure x, Measure y, List<Table> tab
             row.subList(1, row.size()).replaceAll(text -> dice.chance(nulls) ? null : text);
             rows.add(row);
         }
-        return new Table(name, types, rows, Storage.draw(dice), dice.pick(1, 2, 3, 4));
+        return new Table(name, Table.COLUMNS, types, rows, Storage.draw(dice), dice.pick(1, 2, 3, 4));
     }
 
     private static int[] drawEdge(Dice dice, int id, int values, Skew skew) {

@@ -22,8 +22,6 @@ import org.apache.spark.sql.types.StructType;
 
 /** Three sessions of Spark and a DuckDB that hold the same tables, for one thread. */
 final class Engines implements AutoCloseable {
-    private static final StructType TEXT = StructType.fromDDL(String.join(" STRING, ", Table.COLUMNS) + " STRING");
-
     /** With the join, and the mends for Spark's own bugs. */
     final SparkSession spark;
 
@@ -46,6 +44,7 @@ final class Engines implements AutoCloseable {
         sessions = List.of(spark, stock, mended);
         set("spark.sql.planChangeValidation", "true");
         duckDb.execute("CREATE MACRO datediff(later, earlier) AS later - earlier");
+        duckDb.execute("CREATE TYPE TIMESTAMP_NTZ AS TIMESTAMP");
     }
 
     /** Settings that hold until this is closed. */
@@ -65,6 +64,12 @@ final class Engines implements AutoCloseable {
 
     private void set(String setting, String value) {
         sessions.forEach(session -> session.conf().set(setting, value));
+        if (!setting.equals(Case.ZONE)) return;
+        try {
+            duckDb.execute("SET TimeZone = '" + value + "'");
+        } catch (SQLException unknown) {
+            throw new IllegalArgumentException(unknown);
+        }
     }
 
     boolean isCluster() {
@@ -75,11 +80,12 @@ final class Engines implements AutoCloseable {
     void load(Database database) throws SQLException {
         for (Table table : database.tables()) {
             if (table == loaded.put(table.name(), table)) continue;
-            duckDb.createText("text", Table.COLUMNS, table.rows());
+            duckDb.createText("text", table.columns(), table.rows());
             duckDb.execute("CREATE OR REPLACE TABLE %s AS SELECT %s FROM text"
                     .formatted(table.name(), String.join(", ", table.decoders(Type::duckDb))));
             var text = table.rows().stream().map(row -> RowFactory.create(row.toArray()));
-            var rows = spark.createDataFrame(text.toList(), TEXT)
+            var rows = spark.createDataFrame(
+                            text.toList(), StructType.fromDDL(String.join(" STRING, ", table.columns()) + " STRING"))
                     .selectExpr(table.decoders(Type::spark).toArray(String[]::new));
             drop(table.name());
             var held = table.storage().hold(rows, table.partitions() + (isCluster() ? 2 : 0), newFolder());

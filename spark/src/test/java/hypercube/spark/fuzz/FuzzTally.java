@@ -33,7 +33,7 @@ final class FuzzTally {
         } else if (verdict instanceof Shared shared) {
             count(Excuse.SHARED_ERROR.words);
             count(Excuse.SHARED_ERROR.words + ": " + shared.error());
-            System.out.printf("%s raises %s, as stock Spark does%n", name, shared.error());
+            System.out.printf("%s raises %s, as stock Spark does%n%s", name, shared.error(), trial.statements());
         } else if (verdict instanceof MissedBySpark missed) {
             count(Excuse.ERROR_MISSED_BY_SPARK.words);
             System.out.printf("%s raises %s where stock Spark has dropped the bad row%n", name, missed.error());

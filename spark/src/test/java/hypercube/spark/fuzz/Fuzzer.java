@@ -21,7 +21,7 @@ import org.apache.spark.sql.SparkSession;
 
 /** Runs the cases of a range of seeds against the oracles, and prints a small reproduction of each kind of failure. */
 public final class Fuzzer {
-    private static final int REPRODUCTIONS_PER_KIND = Integer.getInteger("fuzz.reproductions", 1);
+    static final int REPRODUCTIONS_PER_KIND = Integer.getInteger("fuzz.reproductions", 1);
     private static final int EXECUTOR_HEAP_MIB = 1536;
     static final int MINUTES_TO_HANG = 5;
 
@@ -132,7 +132,7 @@ public final class Fuzzer {
         }
     }
 
-    private static void reproduce(Court court, long seed, Case trial, Failed failure) {
+    static void reproduce(Court court, long seed, Case trial, Failed failure) {
         if (Database.LARGEST_TABLE > 1000) {
             System.out.printf("== Seed %d ran with %s%n", seed, trial.settings());
             return;

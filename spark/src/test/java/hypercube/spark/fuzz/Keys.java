@@ -126,6 +126,21 @@ record Keys(List<Type> types, List<String> awkward, IntFunction<String> ordinary
         return dice.pick(PLAIN);
     }
 
+    /** Those, and more that the engines agree on: long texts, numbers that fill a word, and many widths. */
+    static Keys drawAccounts(Dice dice) {
+        var addresses = new Keys(
+                List.of(Type.STRING),
+                List.of("Aa", "BB", "", "😀"),
+                index -> "GB29NWBK60161331926819" + index,
+                TEXTUAL);
+        var widths = new Keys(
+                List.of(exact("SMALLINT"), Type.INT, Type.BIGINT, decimal(12, 0)),
+                List.of("0", "-1"),
+                String::valueOf,
+                ARITHMETIC);
+        return dice.chance(0.5) ? drawPlain(dice) : dice.pick(addresses, addresses, widths, LONGS);
+    }
+
     static Keys draw(Dice dice) {
         return dice.chance(0.3) ? dice.pick(INTEGERS, LONGS) : dice.pick(OTHERS);
     }

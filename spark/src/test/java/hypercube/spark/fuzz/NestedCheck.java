@@ -133,7 +133,9 @@ final class NestedCheck implements Check {
                 return new Failed("incomplete explanation", blocks + " blocks ran after\n" + explained.text());
             }
         }
-        CONSTRUCTS.stream().filter(query.sql()::contains).forEach(word -> traits.add("with " + word.strip()));
+        var named = LayeredQueries.constructsOf(query.sql());
+        (named.isEmpty() ? CONSTRUCTS.stream().filter(query.sql()::contains) : named.stream())
+                .forEach(word -> traits.add("with " + word.strip()));
         return new Verdict.Agreed(traits);
     }
 
@@ -170,6 +172,7 @@ final class NestedCheck implements Check {
         return types.stream()
                 .map(type -> type.replaceAll(".*INT.*", "INTEGER")
                         .replaceAll("\\(.*", "")
+                        .replaceAll("TIMESTAMP.*", "TIMESTAMP")
                         .replace("VARCHAR", "STRING"))
                 .toList();
     }

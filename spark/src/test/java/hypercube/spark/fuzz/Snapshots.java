@@ -160,7 +160,9 @@ public final class Snapshots implements TableProvider {
                             filter instanceof EqualTo equal && equal.attribute().equals("tag")
                                     ? equal.value().equals(value(row, "tag"))
                                     : !(filter instanceof IsNotNull known
-                                            && Table.COLUMNS.contains(known.attribute())
+                                            && snapshot.schema
+                                                    .getFieldIndex(known.attribute())
+                                                    .isDefined()
                                             && value(row, known.attribute()) == null));
         }
 

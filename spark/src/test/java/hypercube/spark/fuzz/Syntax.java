@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -54,6 +55,12 @@ record Syntax(Kind kind, String sparkTemplate, String duckDbTemplate, List<Synta
 
     String duckDb() {
         return write(Syntax::duckDbTemplate);
+    }
+
+    /** The same tree with each piece of its text changed. */
+    Syntax rewritten(UnaryOperator<String> change) {
+        var changed = parts.stream().map(part -> part.rewritten(change));
+        return new Syntax(kind, change.apply(sparkTemplate), change.apply(duckDbTemplate), changed.toList());
     }
 
     /** The trees that differ from this by one omission, the largest omissions first. Some of them are not valid SQL. */

@@ -1,0 +1,160 @@
+package hypercube.spark.fuzz;
+
+import static hypercube.spark.fuzz.Syntax.optional;
+import static java.util.stream.Collectors.joining;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The {@linkplain Layer layers} in which a row's values depend on its whole group. */
+final class GroupLayers {
+    /** An order in which only equal rows tie. */
+    static final String EVERY_COLUMN =
+            Payments.COLUMNS.stream().map(column -> "t." + column).collect(joining(", "));
+
+    private GroupLayers() {}
+
+    static Syntax groupByAccount(Hops hops, Syntax below) {
+        return grouped(hops, below, accountKeys(hops), "$");
+    }
+
+    static Syntax groupByOtherKey(Hops hops, Syntax below) {
+        return grouped(hops, below, otherKeys(hops), "$");
+    }
+
+    static Syntax stackedGroups(Hops hops, Syntax below) {
+        var end = hops.end();
+        var inner = hops.dice().chance(0.5)
+                ? grouped(hops, below, with(hops.account("t." + end), "t.tag"), "$")
+                : windowed(hops, below, hops.account("t." + end));
+        var keys = hops.account(end.equals("src") ? "t.dst" : "t.src");
+        var relation = Syntax.subquery("$", inner);
+        return hops.dice().chance(0.5) ? grouped(hops, relation, keys, "$") : windowed(hops, relation, keys);
+    }
+
+    static Syntax rollup(Hops hops, Syntax below) {
+        var keys = hops.dice().shuffled(List.of("t.src", "t.dst"));
+        return grouped(
+                hops, below, keys, hops.dice().pick("ROLLUP ($)", "ROLLUP ($)", "CUBE ($)", "GROUPING SETS ($)"));
+    }
+
+    static Syntax globalAggregate(Hops hops, Syntax below) {
+        return Syntax.of(
+                "WITH s AS (SELECT * FROM $ t) SELECT $ FROM s t CROSS JOIN (SELECT count(*) AS n, max(amount) AS most FROM s) g$",
+                below,
+                hops.columns("tag", "g.n % 10"),
+                optional(" WHERE t.amount * 4 >= g.most"));
+    }
+
+    static Syntax joinToOwnGroups(Hops hops, Syntax below) {
+        var key = hops.end();
+        return Syntax.of(
+                "WITH s AS (SELECT * FROM $ t) SELECT $ FROM s t $ (SELECT $, count(*) AS n, max(amount) AS most FROM s GROUP BY ALL) g ON $$",
+                below,
+                hops.dice().chance(0.5) ? hops.columns("tag", "g.n") : hops.columns("amount", "g.most"),
+                hops.dice().pick("JOIN", "JOIN", "LEFT JOIN"),
+                hops.accountList(key),
+                hops.same("g." + key, "t." + (hops.dice().chance(0.7) ? key : hops.end())),
+                optional(" AND g.n " + hops.dice().pick("<= 3", "< 9", ">= 2")));
+    }
+
+    static Syntax windowByAccount(Hops hops, Syntax below) {
+        return windowed(hops, below, accountKeys(hops));
+    }
+
+    static Syntax windowByOtherKey(Hops hops, Syntax below) {
+        return windowed(hops, below, hops.dice().chance(0.15) ? List.of() : otherKeys(hops));
+    }
+
+    private static List<String> accountKeys(Hops hops) {
+        var account = hops.account("t." + hops.end());
+        var pair = Stream.concat(hops.account("t.src").stream(), hops.account("t.dst").stream())
+                .toList();
+        return hops.dice()
+                .pick(
+                        account,
+                        account,
+                        pair,
+                        pair,
+                        with(pair, "CAST(t.sent AS DATE)"),
+                        with(account, "t.tag"),
+                        with(account, "t.sent"));
+    }
+
+    /** A part of a composite key is another key, too. */
+    private static List<String> otherKeys(Hops hops) {
+        return hops.dice()
+                .pick(
+                        List.of("t.id"),
+                        List.of("t.id"),
+                        List.of("t.tag", "CAST(t.sent AS DATE)"),
+                        List.of("t.amount"),
+                        List.of("t.src_bank", "t.sent"),
+                        List.of(hops.isComposite() ? "t.src" : "t.id % 50"));
+    }
+
+    private static List<String> with(List<String> keys, String more) {
+        return Stream.concat(keys.stream(), Stream.of(more)).toList();
+    }
+
+    private static Syntax grouped(Hops hops, Syntax below, List<String> keys, String grouping) {
+        var dice = hops.dice();
+        var aggregates = new HashMap<String, String>();
+        for (String column : Payments.COLUMNS) {
+            if (keys.contains("t." + column)) continue;
+            var function = switch (column) {
+                case "amount", "net" -> dice.pick("sum", "sum", "min", "max");
+                case "tag" -> dice.pick("count", "max");
+                default -> dice.pick("min", "max");
+            };
+            aggregates.put(column, function + "(t." + column + ")");
+        }
+        var having = dice.pick(
+                "count(*) > 1",
+                "count(*) <= 2",
+                "count(*) = 1",
+                "count(DISTINCT t.tag) < 3",
+                "sum(t.amount) >= " + hops.amount());
+        return Syntax.of(
+                "SELECT $ FROM $ t GROUP BY $$",
+                hops.columns(aggregates),
+                below,
+                Syntax.of(grouping, String.join(", ", keys)),
+                dice.chance(0.4) ? optional(" HAVING " + having) : "");
+    }
+
+    /** The window's value takes a column's place, where a bound may meet it, or is tested at once. */
+    private static Syntax windowed(Hops hops, Syntax below, List<String> keys) {
+        var partition = keys.isEmpty() ? "" : "PARTITION BY " + String.join(", ", keys);
+        var whole = " OVER (" + partition + ")";
+        var byTime = " OVER (" + partition + " ORDER BY t.sent" + hops.dice().pick("", " DESC");
+        var inOrder = byTime + ", " + EVERY_COLUMN;
+        var choice = hops.dice()
+                .pick(
+                        List.of(
+                                "tag",
+                                "row_number()" + inOrder + ")",
+                                "t.tag " + hops.dice().pick("= 1", "<= 2", "> 1")),
+                        List.of("tag", "rank()" + byTime + ")", "t.tag <= 2"),
+                        List.of("tag", "count(*)" + whole, "t.tag " + hops.comparison() + " 3"),
+                        List.of(
+                                "tag",
+                                "count(*)" + byTime + " RANGE BETWEEN INTERVAL 1 DAY PRECEDING AND CURRENT ROW)",
+                                "t.tag < 3"),
+                        List.of(
+                                "amount",
+                                "sum(t.amount)" + inOrder + " ROWS BETWEEN 2 PRECEDING AND CURRENT ROW)",
+                                hops.filter("t")),
+                        List.of("amount", "lag(t.amount)" + inOrder + ")", "t.amount IS NULL OR t.amount > 20"),
+                        List.of("net", "max(t.net)" + whole, hops.filter("t")),
+                        List.of("sent", "min(t.sent)" + whole, hops.filter("t")),
+                        List.of("arrived", "lead(t.sent)" + inOrder + ")", hops.filter("t")),
+                        List.of("dst", "max(t.dst)" + byTime + ")", hops.filter("t")));
+        return Syntax.of(
+                "SELECT * FROM (SELECT $ FROM $ t) t$",
+                hops.columns(choice.get(0), choice.get(1)),
+                below,
+                hops.dice().chance(0.6) ? optional(" WHERE " + choice.get(2)) : "");
+    }
+}

@@ -1,0 +1,156 @@
+package hypercube.spark.fuzz;
+
+import static hypercube.spark.fuzz.Syntax.optional;
+
+/** The {@linkplain Layer layers} that hold each row against another relation. */
+final class JoinLayers {
+    private JoinLayers() {}
+
+    /**
+     * The right side of a join by key, as {@code u}.
+     *
+     * @param key its column that holds the account
+     * @param test one more condition on it, which may read the left row too
+     */
+    private record Partner(Syntax relation, String key, String test) {
+        static Partner draw(Hops hops) {
+            if (hops.dice().chance(0.55)) {
+                var test = hops.dice()
+                        .pick("u.tag < " + hops.dice().between(3, 8), "u.tag > 2", "u.tag <> t.tag", "u.tag <= t.tag");
+                return new Partner(Syntax.of("parties"), "u.account", test);
+            }
+            var test = hops.dice().chance(0.5) ? hops.filter("u") : HopBounds.any(hops, "u", "t");
+            return new Partner(hops.beside(), "u." + hops.end(), test);
+        }
+
+        Syntax on(Hops hops) {
+            return Syntax.of("$$", hops.same(key, "t." + hops.end()), optional(" AND " + test));
+        }
+    }
+
+    static Syntax innerLookup(Hops hops, Syntax below) {
+        return lookup(hops, below, "JOIN", "r.tag = t.tag");
+    }
+
+    static Syntax leftLookup(Hops hops, Syntax below) {
+        var on = hops.dice()
+                .pick("r.tag = t.tag AND r.factor < 3", "r.tag = t.tag AND t.sent >= r.opens", "r.tag = t.tag + 1");
+        return lookup(hops, below, "LEFT JOIN", on);
+    }
+
+    static Syntax rangeLookup(Hops hops, Syntax below) {
+        var range = "t.sent BETWEEN r.opens AND coalesce(r.closes, " + hops.time() + ")";
+        var on = hops.dice().pick("r.tag = t.tag AND ", "r.tag = t.tag AND ", "r.tag < 2 AND ") + range;
+        return lookup(hops, below, hops.dice().pick("JOIN", "JOIN", "LEFT JOIN"), on);
+    }
+
+    private static Syntax lookup(Hops hops, Syntax below, String join, String on) {
+        var columns = hops.oneOf(
+                () -> hops.columns(),
+                () -> hops.columns(
+                        "amount", "t.amount * coalesce(r.factor, 1)", "net", "t.net * coalesce(r.factor, 1)"),
+                () -> hops.columns("amount", "t.amount + r.factor"),
+                () -> hops.columns("arrived", "least(t.arrived, r.closes)", "tag", "r.factor"));
+        var test = hops.dice()
+                .pick("", "", " WHERE t.amount * r.factor >= " + hops.amount(), " WHERE coalesce(r.factor, 1) < 2");
+        return Syntax.of("SELECT $ FROM $ t $ rates r ON $$", columns, below, join, on, optional(test));
+    }
+
+    static Syntax joinByKey(Hops hops, Syntax below) {
+        return byKey(hops, below, "JOIN");
+    }
+
+    static Syntax outerJoinByKey(Hops hops, Syntax below) {
+        return byKey(hops, below, hops.dice().pick("LEFT JOIN", "LEFT JOIN", "RIGHT JOIN"));
+    }
+
+    static Syntax fullJoin(Hops hops, Syntax below) {
+        return byKey(hops, below, "FULL JOIN");
+    }
+
+    /** A hop's key may come from the partner. */
+    private static Syntax byKey(Hops hops, Syntax below, String join) {
+        var partner = Partner.draw(hops);
+        var end = hops.end();
+        var other = partner.key.equals("u.account") ? hops.dice().pick("u.owner", "u.account") : "u." + hops.end();
+        var columns = hops.oneOf(
+                () -> hops.columns("tag", "u.tag"),
+                () -> hops.columns("amount", "t.amount + coalesce(u.tag, 4)"),
+                () -> hops.columns(end, other),
+                () -> hops.columns(end, "coalesce(t.%s, %s)".formatted(end, other), "tag", "coalesce(u.tag, 0)"));
+        return Syntax.of("SELECT $ FROM $ t $ $ u ON $", columns, below, join, partner.relation, partner.on(hops));
+    }
+
+    static Syntax exists(Hops hops, Syntax below) {
+        return where(below, existence(hops, ""));
+    }
+
+    static Syntax notExists(Hops hops, Syntax below) {
+        return where(below, existence(hops, "NOT "));
+    }
+
+    static Syntax in(Hops hops, Syntax below) {
+        return where(below, membership(hops, ""));
+    }
+
+    static Syntax notIn(Hops hops, Syntax below) {
+        return where(below, membership(hops, "NOT "));
+    }
+
+    static Syntax subqueryUnderOr(Hops hops, Syntax below) {
+        var negation = hops.dice().pick("", "NOT ");
+        var test = hops.dice().chance(0.6) ? existence(hops, negation) : membership(hops, negation);
+        return where(below, Syntax.of("$ OR $", hops.filter("t"), test));
+    }
+
+    static Syntax leftJoinIsNull(Hops hops, Syntax below) {
+        var partner = Partner.draw(hops);
+        return Syntax.of(
+                "SELECT t.* FROM $ t LEFT JOIN $ u ON $ WHERE $ IS NULL$",
+                below,
+                partner.relation,
+                partner.on(hops),
+                hops.dice().chance(0.8) ? partner.key : "u.tag",
+                hops.dice().chance(0.25) ? optional(" OR u.tag > t.tag") : "");
+    }
+
+    static Syntax scalarSubquery(Hops hops, Syntax below) {
+        var ofAccount = Syntax.of("FROM $ u WHERE $", hops.beside(), sameStrictly(hops));
+        return hops.oneOf(
+                () -> where(
+                        below,
+                        Syntax.of("t.sent >= (SELECT min(r.closes) FROM rates r WHERE r.tag > $)", hops.digit())),
+                () -> where(below, Syntax.of("t.amount * 3 > (SELECT max(u.amount) FROM $ u)", hops.beside())),
+                () -> where(below, Syntax.of("(SELECT count(*) $) $ 2", ofAccount, hops.comparison())),
+                () -> where(below, Syntax.of("t.amount * 2 >= (SELECT max(u.amount) $)", ofAccount)),
+                () -> Syntax.of(
+                        "SELECT $ FROM $ t", hops.columns("tag", Syntax.of("(SELECT count(*) $)", ofAccount)), below));
+    }
+
+    private static String sameStrictly(Hops hops) {
+        return hops.same("u." + hops.end(), "t." + hops.end()).replace("IS NOT DISTINCT FROM", "=");
+    }
+
+    private static Syntax existence(Hops hops, String negation) {
+        var partner = Partner.draw(hops);
+        return Syntax.of("$EXISTS (SELECT 1 FROM $ u WHERE $)", negation, partner.relation, partner.on(hops));
+    }
+
+    /** A NULL on the right empties NOT IN, so most have none. */
+    private static Syntax membership(Hops hops, String negation) {
+        var partner = Partner.draw(hops);
+        return Syntax.of(
+                "t.$ $IN (SELECT $ FROM $ u WHERE u.tag $ $$)",
+                hops.end(),
+                negation,
+                partner.key,
+                partner.relation,
+                negation.isEmpty() ? "<=" : "=",
+                hops.digit(),
+                hops.dice().chance(0.7) ? " AND " + partner.key + " IS NOT NULL" : "");
+    }
+
+    private static Syntax where(Syntax below, Syntax test) {
+        return Syntax.of("SELECT * FROM $ t WHERE $", below, test);
+    }
+}
