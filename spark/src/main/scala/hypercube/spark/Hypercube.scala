@@ -7,11 +7,11 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{BatchPlan, QueryEstimate, QueryReport}
-import hypercube.spark.batch.{BatchExplainer, JoinReducer}
+import hypercube.spark.batch.{BatchExplainer, QueryReducer}
 import hypercube.spark.driver.DriverRuntime
 import hypercube.spark.scope.{QueryScopes, ScopeHandle}
 import org.apache.spark.SparkContext
-import org.apache.spark.sql.{Dataset, SparkSession, classic}
+import org.apache.spark.sql.{classic, Dataset, SparkSession}
 
 /** What a program beside the driver can ask of the engine. */
 object Hypercube {
@@ -28,7 +28,7 @@ object Hypercube {
   def expect(query: Dataset[_]): Unit = {
     val session = query.queryExecution.sparkSession
     if (HypercubeSettings.tuning(session.sessionState.conf).reduce) {
-      session.withActive(JoinReducer.expect(session, query.queryExecution.optimizedPlan))
+      session.withActive(QueryReducer.expect(session, query.queryExecution.optimizedPlan))
     }
   }
 

@@ -20,6 +20,7 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(_ => RecogniseMultiJoins)
     extensions.injectPreCBORule(_ => HashBeforeRandomSplit)
     extensions.injectPlannerStrategy(session => new PlanCubeJoins(session.asInstanceOf[SparkSession]))
+    extensions.injectPlannerStrategy(session => new PlanReducedQueries(session.asInstanceOf[SparkSession]))
     extensions.injectPlannerStrategy(_ => ExplainCube)
     extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)
     Seq(new KeepOrderUnderLimit(PhysicalPlans.readsOurOperators), ShuffleBeforeRereadingJoin, SortBeforeRandomValues)

@@ -4,7 +4,7 @@ import java.util.concurrent.locks.ReentrantLock
 
 import scala.collection.mutable
 
-import hypercube.spark.batch.JoinReducer
+import hypercube.spark.batch.{QueryReducer, ReducedJoin}
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.driver.{JoinProgress, MultiwayJoinExecution}
 import hypercube.spark.recognise.{CubeJoin, MultiJoin, Repeatability}
@@ -26,11 +26,10 @@ private final class PreparedJoins(plan: LogicalPlan) {
   private val prepared = mutable.Map.empty[MultiJoin, () => RDD[InternalRow]]
 
   /** A recursion plans its blocks anew for each step. */
-  private var unprepared = plan
-    .transformDown { case loop: UnionLoop => loop.anchor }
-    .collectWithSubqueries {
-      case cube: CubeJoin if cube.block.sources.map(_.plan).forall(Repeatability.isPlain) => cube
-    }
+  private var unprepared = PreparedJoins
+    .blocksOf(plan.transformDown { case loop: UnionLoop => loop.anchor })
+    .flatMap(PreparedJoins.asPlanned)
+    .filter(_.block.sources.map(_.plan).forall(Repeatability.isPlain))
     .distinctBy(_.block)
 
   /** None for a block that needs other rows first, or that has been taken before. */
@@ -49,12 +48,25 @@ private final class PreparedJoins(plan: LogicalPlan) {
 private object PreparedJoins {
   private val byQuery = mutable.WeakHashMap.empty[QueryExecution, PreparedJoins]
 
+  private val replacements = mutable.WeakHashMap.empty[MultiJoin, Seq[CubeJoin]]
+
+  /** Says that the reduced plan's blocks will run in place of those of the query's own. */
+  def replace(written: LogicalPlan, reduced: LogicalPlan): Unit = synchronized {
+    val (before, after) = (blocksOf(written), blocksOf(reduced))
+    val added = after.filterNot(cube => before.exists(_.block eq cube.block))
+    for (cube <- before if !after.exists(_.block eq cube.block)) replacements(cube.block) = added
+  }
+
   /** The block's rows, for the query that this thread works for. */
   def output(session: SparkSession, cube: CubeJoin): RDD[InternalRow] =
     QueryScopes.of(session.sparkContext).inQuery { scope =>
       val prepared = ofThisQuery(session).flatMap(_.take(cube.block)(prepare(session, scope, _)))
       prepared.getOrElse(prepare(session, scope, cube))()
     }
+
+  private def blocksOf(plan: LogicalPlan): Seq[CubeJoin] = plan.collectWithSubqueries { case cube: CubeJoin => cube }
+
+  private def asPlanned(cube: CubeJoin): Seq[CubeJoin] = synchronized(replacements.getOrElse(cube.block, Seq(cube)))
 
   private def ofThisQuery(session: SparkSession): Option[PreparedJoins] = for {
     id <- Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
@@ -63,18 +75,16 @@ private object PreparedJoins {
   } yield synchronized(byQuery.getOrElseUpdate(query, new PreparedJoins(plan)))
 
   private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin): () => RDD[InternalRow] = {
-    val conf = HypercubeSettings.tuning(session.sessionState.conf).copy(isInBatch = JoinReducer.isInBatch(session))
+    val conf = HypercubeSettings.tuning(session.sessionState.conf).copy(isInBatch = QueryReducer.isInBatch(session))
     val listener = QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session)).listener
     val progress = new JoinProgress(cube.block.round)
     val fallback = new InputErrorFallback(scope)
     try {
       QueryScopes.of(session.sparkContext).attempt(scope) { part =>
         fallback.cover(part)
-        JoinReducer.outcome(cube.block) match {
-          case Right(reduced) => reduced.prepare(session, part, conf, progress, cube.totals, listener)
-          case Left(reason) =>
-            reason.foreach(why => progress.addNote(s"The join reads its tables unreduced: $why."))
-            new MultiwayJoinExecution(session, part, cube.block, conf, progress).prepare(cube.totals, listener)
+        cube.block match {
+          case reduced: ReducedJoin => reduced.prepare(session, part, conf, progress, cube.totals, listener)
+          case block => new MultiwayJoinExecution(session, part, block, conf, progress).prepare(cube.totals, listener)
         }
       }
     } catch {

@@ -14,7 +14,7 @@ import hypercube.spark.recognise.MultiJoin
 final class QueryStats private[spark] (
     onEstimate: Consumer[QueryEstimate],
     onClose: () => Unit,
-    private[spark] val isAside: Boolean = false)
+    isAside: Boolean = false)
     extends AutoCloseable {
   private var rounds = Vector.empty[JoinProgress]
   private var reductions = Vector.empty[ReductionProgress]
@@ -26,6 +26,7 @@ final class QueryStats private[spark] (
   private var layoutRows = 0L
   private var sentBytes = 0L
   private val exchangeBytes = mutable.Map.empty[Int, Long]
+  @volatile private var isReducing = !isAside
   private var furthest = 0.0
   private val waits = new AtomicInteger
 
@@ -69,7 +70,10 @@ final class QueryStats private[spark] (
   override def close(): Unit = onClose()
 
   private[spark] object listener extends QueryListener {
-    override def follow(round: JoinProgress): Unit = QueryStats.this.synchronized(rounds :+= round)
+    override def follow(round: JoinProgress): Unit = QueryStats.this.synchronized {
+      reductions.foreach(_.handOver(round))
+      rounds :+= round
+    }
 
     override def follow(reduction: ReductionProgress): Unit = QueryStats.this.synchronized(reductions :+= reduction)
 
@@ -89,6 +93,16 @@ final class QueryStats private[spark] (
       layoutRows += rowsOfLayout
       sentBytes += networkBytes
     }
+  }
+
+  private[spark] def mayReduce: Boolean = isReducing
+
+  /** Whatever is planned for the query from now on reads its tables itself. */
+  private[spark] def giveUpReducing(reason: String): Unit = {
+    isReducing = false
+    val none = new ReductionProgress
+    none.declined(reason)
+    listener.follow(none)
   }
 
   /** Adaptive execution plans a block again after each stage, and it counts once. */

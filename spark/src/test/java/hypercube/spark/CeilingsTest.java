@@ -30,7 +30,7 @@ class CeilingsTest {
     }
 
     @Test
-    void theCeilingsIncludeACoveringQueryAndEveryBlock() {
+    void theCeilingsIncludeACoveringQueryAndEveryReduction() {
         var one = RING + " WHERE a.id > 10";
         var other = RING + " WHERE a.id > 20";
         var alone = assertWithinCeilings(Outcome.of(batch(one), one).report().reduction());
@@ -41,8 +41,11 @@ class CeilingsTest {
         var covered = assertWithinCeilings(report.reduction());
         assertEquals(new ReductionFigures(3 * ROWS, 3 * alone.passes(), 3 * alone.filterBytes()), covered);
 
-        var both = Outcome.of(spark, one + " UNION ALL " + other).report();
+        var both = Outcome.of(spark, "SELECT (%s), (%s)".formatted(one, other)).report();
         assertEquals(covered.plus(covered), assertWithinCeilings(both.reduction()));
+
+        var united = Outcome.of(spark, one + " UNION ALL " + other).report();
+        assertEquals(2 * alone.rows(), assertWithinCeilings(united.reduction()).rows());
     }
 
     /** The first pass tries the filters on a sample, so this reduction never gets past it. */

@@ -4,32 +4,19 @@ import java.util.concurrent.locks.ReentrantLock
 
 import scala.concurrent.duration._
 
-import hypercube.core.query.InequalityBound
 import hypercube.core.reduce.CoverSelector
-import hypercube.spark.recognise.{KeyLookup, TableKey, TableRead}
-
-/**
- * What a join asks of a layout: the parts of its `TableJoinGraph` that hold no plan, so that a batch can keep thousands.
- *
- * @param reads by atom
- * @param lookups those below the join and those above it
- */
-private final case class ExpectedJoin(
-    reads: Map[Int, TableRead],
-    variables: Seq[Seq[Map[Int, TableKey]]],
-    bounds: Seq[InequalityBound],
-    lookups: Seq[KeyLookup])
+import hypercube.spark.recognise.scans.ScanGraph
 
 /** The joins that one session expects to run. The first of them to run has a layout and covering queries chosen for them all. */
 private final class Batch {
   private val choosing = new ReentrantLock
-  private var unplanned = Vector.empty[ExpectedJoin]
-  private var planned = Vector.empty[ExpectedJoin]
+  private var unplanned = Vector.empty[ScanGraph]
+  private var planned = Vector.empty[ScanGraph]
   private var chosen: Either[String, ClusterLayout] = Left("the batch has no join")
   private var chosenCovers: Option[CoverSelector] = None
   private var standsUntil = Deadline.now
 
-  def expect(join: ExpectedJoin): Unit = synchronized(unplanned :+= join)
+  def expect(join: ScanGraph): Unit = synchronized(unplanned :+= join)
 
   /**
    * Chooses again when more joins have been expected. After a while it also does if it has no layout that can be built,
@@ -37,7 +24,7 @@ private final class Batch {
    *
    * @param choose is given the joins that were expected last
    */
-  def layout(choose: Seq[ExpectedJoin] => Either[String, ClusterLayout]): Either[String, ClusterLayout] = exclusively {
+  def layout(choose: Seq[ScanGraph] => Either[String, ClusterLayout]): Either[String, ClusterLayout] = exclusively {
     val more = synchronized(unplanned)
     if (more.nonEmpty || standsUntil.isOverdue() && !chosen.exists(_.isWorthAwaiting)) {
       val joins = if (more.nonEmpty) more else planned
@@ -51,7 +38,7 @@ private final class Batch {
   }
 
   /** None if the batch has gone on to another layout, whose tables are numbered differently. */
-  def covers(layout: ClusterLayout)(choose: Seq[ExpectedJoin] => CoverSelector): Option[CoverSelector] = exclusively {
+  def covers(layout: ClusterLayout)(choose: Seq[ScanGraph] => CoverSelector): Option[CoverSelector] = exclusively {
     Option.when(chosen.contains(layout)) {
       chosenCovers = chosenCovers.orElse(Some(choose(planned)))
       chosenCovers.get

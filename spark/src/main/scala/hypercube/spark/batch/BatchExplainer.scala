@@ -28,7 +28,7 @@ private[spark] final class BatchExplainer(
     estimate: LogicalPlan => QueryEstimate) {
   import BatchExplainer.Explained
 
-  private val joins = queries.toMap.transform((_, optimised) => JoinReducer.joinsOf(session, optimised))
+  private val joins = queries.toMap.transform((_, optimised) => QueryReducer.graphsOf(session, optimised))
 
   def plan(): BatchPlan = {
     val preview = previewLayout()
@@ -82,7 +82,7 @@ private[spark] final class BatchExplainer(
     val (unreduced, blocks) = joins(name).partitionMap(join => preview.flatMap(_.reductionOf(join)).toRight(join))
     if (blocks.nonEmpty) {
       val ceilings = blocks.map(_.ceilings).reduce(_ plus _)
-      val otherRows = unreduced.flatMap(_.reads.values).map(_.table.rows).sum
+      val otherRows = unreduced.flatMap(_.atoms).map(_.read.table.rows).sum
       val cost = blocks.map(_.cost).sum + BatchCostModel.unreducedJoin(otherRows.toDouble)
       Explained(new BatchPlan.Query(name, Optional.of(ceilings), Optional.empty), blocks, cost)
     } else {

@@ -6,6 +6,7 @@ import java.util.concurrent.locks.ReentrantLock
 import hypercube.spark.driver.{DriverRuntime, HypercubeConf}
 import hypercube.spark.executor.ExecutorRuntime
 import hypercube.spark.recognise.TableSnapshot
+import hypercube.spark.recognise.scans.ScanGraph
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.classic.SparkSession
 
@@ -37,7 +38,7 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
 
   def batchOf(session: SparkSession): Option[Batch] = batches.synchronized(Option(batches.get(session)))
 
-  def expect(session: SparkSession, join: ExpectedJoin): Unit =
+  def expect(session: SparkSession, join: ScanGraph): Unit =
     batches.synchronized(batches.computeIfAbsent(session, _ => new Batch)).expect(join)
 
   /** Of those that are built, the one that has most of these tables. */
@@ -49,7 +50,7 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
   def isEmpty: Boolean = layouts.isEmpty
 
   /** One that serves these joins, though it may have yet to be built; or why there can be none. */
-  def layoutFor(session: SparkSession, joins: Seq[ExpectedJoin], conf: HypercubeConf): Either[String, ClusterLayout] = {
+  def layoutFor(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf): Either[String, ClusterLayout] = {
     val wanted = LayoutDesigner.copies(joins)
     designing.lockInterruptibly()
     try {
@@ -62,7 +63,7 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
   }
 
   /** What [[layoutFor]] would give now. It gets no place in memory, and takes none from another. */
-  def preview(session: SparkSession, joins: Seq[ExpectedJoin], conf: HypercubeConf): Either[String, ClusterLayout] =
+  def preview(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf): Either[String, ClusterLayout] =
     findOrDesign(session, LayoutDesigner.copies(joins), clusterSize, conf)
 
   /**

@@ -6,9 +6,10 @@ import hypercube.core.layout.{LayoutSpec, TableSample}
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.{KeyWords, SessionSettings, WordTypes}
 import hypercube.spark.driver.{HypercubeConf, InputScans}
+import hypercube.spark.recognise.scans.{ScanGraph, TableHop}
 import hypercube.spark.recognise.{TableKey, TableRead, TableSnapshot}
 import org.apache.spark.TaskContext
-import org.apache.spark.sql.catalyst.expressions.Expression
+import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
 import org.apache.spark.sql.classic.SparkSession
 
 /** Chooses a layout from what a batch joins on: which copies of which tables, with which columns, in how many shards. */
@@ -31,22 +32,18 @@ private object LayoutDesigner {
   /** What sorting takes for a row, beside the row itself. */
   private val SortBytes = 48
 
-  def copies(joins: Seq[ExpectedJoin]): Seq[TableCopies] = {
-    val simple = joins.flatMap(keysOf(_, _.size == 1))
-    // Where one of its columns is a key already, a composite key needs no copy of its own.
-    val composite = joins.flatMap(keysOf(_, _.size > 1)).filterNot { case (table, key) =>
-      key.columns.exists(column => simple.contains(table -> TableKey(Seq(column))))
-    }
-    val reads = joins.flatMap(join => join.reads.values ++ join.lookups.map(_.read)).groupBy(_.table)
-    val measures = joins.flatMap(measuresOf).groupMap(_._1)(_._2)
-    (simple ++ composite).groupMap(_._1)(_._2).toSeq.sortBy { case (table, _) => (-table.rows, table.id) }.map {
-      case (table, uses) =>
-        val ranked = mostFrequent(uses)
-        val keys = (ranked.take(1) ++ ranked.drop(1).filter(_._2 >= WorthACopy * joins.size)).map(_._1)
-        val words = table.columns.indices.filter(column => WordTypes.hold(table.columns(column).dataType))
-        val columns = reads(table).flatMap(neededColumns) ++ (if (words.size <= NarrowColumns) words else Nil)
-        val order = mostFrequent(measures.getOrElse(table, Nil)).headOption.map(_._1)
-        TableCopies(table, columns.distinct.sorted, keys.take(LayoutSpec.MOST_COPIES), order)
+  /** A table that is so many times smaller has too few keys to be worth grouping the larger by, as with a currency. */
+  private val SmallTableRatio = 100
+
+  def copies(queries: Seq[ScanGraph]): Seq[TableCopies] = {
+    val wanted = queries.flatMap(keysOf)
+    val reads = queries.flatMap(_.atoms.map(_.read)).groupBy(_.table)
+    val measures = queries.flatMap(measuresOf).groupMap(_._1)(_._2)
+    wanted.groupBy(_.table).toSeq.sortBy { case (table, _) => (-table.rows, table.id) }.map { case (table, uses) =>
+      val words = table.columns.indices.filter(column => WordTypes.hold(table.columns(column).dataType))
+      val columns = reads(table).flatMap(neededColumns) ++ (if (words.size <= NarrowColumns) words else Nil)
+      val order = mostFrequent(measures.getOrElse(table, Nil)).headOption.map(_._1)
+      TableCopies(table, columns.distinct.sorted, chosenKeys(uses, queries.size), order)
     }
   }
 
@@ -77,28 +74,44 @@ private object LayoutDesigner {
       SessionSettings.of(session))
   }
 
-  /** Each table with each key that the join's variables and lookups have there, once. */
-  private def keysOf(join: ExpectedJoin, byParts: Seq[_] => Boolean): Seq[(TableSnapshot, TableKey)] = {
-    def tableOf(atom: Int) = join.reads(atom).table
-    // Where a part of a composite key is computed, the plain parts are still links.
-    val variables = join.variables.flatMap { parts =>
-      if (ReductionPlanner.wholeKeys(parts).size > 1) Seq(parts) else parts.map(Seq(_))
-    }
-    val ofVariables = variables.filter(byParts).map(ReductionPlanner.wholeKeys).filter(_.size > 1).flatMap {
-      _.toSeq.map { case (atom, key) => tableOf(atom) -> key }
-    }
-    val ofLookups = join.lookups.filter(lookup => byParts(lookup.keys)).flatMap { lookup =>
-      val (own, other) = ReductionPlanner.wholeKeys(lookup)
-      Seq(tableOf(lookup.atom) -> own, lookup.read.table -> other)
-    }
-    (ofVariables ++ ofLookups).distinct
+  /** @param meetsAPeer whether the table on the other side is not much smaller */
+  private final case class KeyUse(table: TableSnapshot, key: TableKey, meetsAPeer: Boolean)
+
+  private def chosenKeys(uses: Seq[KeyUse], queries: Int): Seq[TableKey] = {
+    val strong = uses.filter(_.meetsAPeer).map(_.key)
+    // Where one of its columns is a key already, a composite key needs no copy of its own.
+    val needed =
+      strong.filterNot(key => key.columns.size > 1 && key.columns.exists(c => strong.contains(TableKey(Seq(c)))))
+    val ranked = if (needed.nonEmpty) mostFrequent(needed) else mostFrequent(uses.map(_.key)).take(1)
+    (ranked.take(1) ++ ranked.drop(1).filter(_._2 >= WorthACopy * queries)).map(_._1).take(LayoutSpec.MOST_COPIES)
   }
 
-  /** The columns that a bound compares with the same column of another row. */
-  private def measuresOf(join: ExpectedJoin): Seq[(TableSnapshot, Int)] = join.bounds
-    .flatMap(bound => Seq(bound.low, bound.high))
-    .filter(measure => measure.column >= 0 && !measure.floating)
-    .map(measure => join.reads(measure.atom).table -> measure.column)
+  /** Each table with each key that the query joins it on, once. The variables that the same hops share are one key. */
+  private def keysOf(query: ScanGraph): Seq[KeyUse] = {
+    def tableOf(hop: TableHop) = query.atoms(hop.atom).read.table
+    (query.joins ++ query.lookups.map(lookup => lookup.sources ++ lookup.targets)).flatMap { hops =>
+      val holders = for (hop <- hops; own <- hop.tableHops; variable <- own.variables.values) yield variable -> hop
+      val shared = holders.distinct.groupMap(_._1)(_._2).toSeq.groupMap(_._2)(_._1).filter(_._1.size > 1)
+      for {
+        (sides, variables) <- shared.toSeq
+        // A table's own order of columns is the same in every query, whichever order the conditions have.
+        first = sides.flatMap(_.tableHops).maxBy(tableOf(_).rows).variables.map(_.swap)
+        ordered = variables.sortBy(first.get(_).map(_._1))
+        side <- sides
+        hop <- side.tableHops
+        columns = ordered.flatMap(hop.variables.map(_.swap).get) if columns.size == ordered.size
+        partners = sides.filter(_ ne side).flatMap(_.tableHops).map(tableOf(_).rows)
+      } yield KeyUse(tableOf(hop), TableKey(columns), partners.exists(_ * SmallTableRatio >= tableOf(hop).rows))
+    }.distinct
+  }
+
+  /** The columns that a bound compares with another row's. */
+  private def measuresOf(query: ScanGraph): Seq[(TableSnapshot, Int)] = query.bounds
+    .flatMap(bound => Seq(bound.lowAtom -> bound.low, bound.highAtom -> bound.high))
+    .collect {
+      case (atom, column: BoundReference) if WordTypes.areExact(column.dataType) =>
+        query.atoms(atom).read.table -> column.ordinal
+    }
 
   private def neededColumns(read: TableRead): Seq[Int] =
     read.columns ++ read.ranges.map(_.column) ++ read.predicates.flatMap(TableRead.columnsOf)

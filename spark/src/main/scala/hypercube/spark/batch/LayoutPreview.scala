@@ -9,6 +9,7 @@ import hypercube.core.report.{BatchPlan, ReductionFigures}
 import hypercube.core.tile._
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.{DriverRuntime, HypercubeConf}
+import hypercube.spark.recognise.scans.ScanGraph
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.classic.SparkSession
 
@@ -26,7 +27,7 @@ private final case class BlockPreview(ceilings: ReductionFigures, cover: Option[
 private final class LayoutPreview(
     session: SparkSession,
     chosen: ClusterLayout,
-    joins: Seq[ExpectedJoin],
+    joins: Seq[ScanGraph],
     conf: HypercubeConf) {
   private val definition = chosen.definition
   private val built = chosen.ready
@@ -57,14 +58,14 @@ private final class LayoutPreview(
   def costOf(cover: CoveringQuery): Double = BatchCostModel.reduction(cover.plan, selectivity)
 
   /** None if the layout has none of the keys that the block joins on. */
-  def reductionOf(join: ExpectedJoin): Option[BlockPreview] = planOf(join).map { plan =>
+  def reductionOf(join: ScanGraph): Option[BlockPreview] = planOf(join).map { plan =>
     val cover = covers.flatMap(_.coverFor(plan).toScala)
     val cost = if (cover.isDefined) BatchCostModel.coveredBlock(plan) else BatchCostModel.block(plan, selectivity)
     BlockPreview(ReductionCeilings.of(plan, cover.toJava, definition.spec.shards), cover, cost)
   }
 
-  private def planOf(join: ExpectedJoin): Option[ReductionPlan] =
-    Some(new ReductionPlanner(join, standIn, tables, settings)).filter(_.hasLinks).map(_.plan(LayoutPreview.AnyLimits))
+  private def planOf(join: ScanGraph): Option[ReductionPlan] =
+    Some(new ReductionPlanner(join, standIn, settings)).filter(_.hasLinks).map(_.plan(tables, LayoutPreview.AnyLimits))
 
   /** By a Spark job, which reads the first chunk of splits from all over the table. */
   private def sample(table: LaidOutTable): ColumnarRows = {

@@ -3,67 +3,67 @@ package hypercube.spark.batch
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.layout.LocalLayout
-import hypercube.core.query.{ImpliedBounds, InequalityBound, Measure}
+import hypercube.core.query.InequalityBound
 import hypercube.core.reduce.{AtomCopy, ReductionPlan, RowPredicate}
 import hypercube.core.tile.RangeFilter
 import hypercube.spark.codegen.{LayoutPredicate, SessionSettings}
-import hypercube.spark.recognise.{KeyLookup, TableKey, TableRead}
+import hypercube.spark.recognise.scans.{AtomBound, Hop, ScanAtom, ScanGraph}
+import hypercube.spark.recognise.{TableKey, TableRead}
+import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
 
 /**
- * Puts a join in a layout's terms. Whatever the layout lacks is left out, which only makes the reduction keep more.
- *
- * @param tables what is known of the values in each of the layout's tables
+ * Puts a query's scans in a layout's terms. Whatever the layout lacks is left out, which only makes the reduction keep
+ * more.
  */
-private final class ReductionPlanner(
-    join: ExpectedJoin,
-    layout: ClusterLayout,
-    tables: Seq[LocalLayout.TableSummary],
-    settings: SessionSettings) {
+private final class ReductionPlanner(val graph: ScanGraph, layout: ClusterLayout, settings: SessionSettings) {
+  private val laidOut = graph.atoms.indices.filter(atom => isLaidOut(graph.atoms(atom).read))
+  private val numberOf = laidOut.zipWithIndex.toMap
 
-  /** The block's atoms that are reduced, in the order in which the plan numbers them. */
-  val atoms: Seq[Int] = join.reads.keys.toSeq.sorted.filter(atom => isLaidOut(join.reads(atom)))
+  /** Those that are reduced, as the plan numbers them. */
+  val atoms: Seq[ScanAtom] = laidOut.map(graph.atoms)
 
-  private val placedLookups = for {
-    lookup <- join.lookups.distinct if atoms.contains(lookup.atom) && isLaidOut(lookup.read)
-    copies <- (ReductionPlanner.wholeKeys(lookup) +: lookup.keys).flatMap { case (own, other) =>
-      copyBy(lookup.atom, own).zip(copiesOf(lookup.read).copyBy(other))
-    }.headOption
-  } yield lookup -> copies
-
-  /** Those that are reduced. The plan numbers them on after the atoms. */
-  val lookups: Seq[KeyLookup] = placedLookups.map(_._1)
-
-  val reads: Seq[TableRead] = atoms.map(join.reads) ++ lookups.map(_.read)
-
-  /** A composite key is one link if the layout has it, and otherwise a link for each of its columns that it has. */
-  private val links: Seq[Seq[AtomCopy]] = join.variables.flatMap { parts =>
-    def linked(keys: Map[Int, TableKey]) =
-      Some(atoms.flatMap(atom => keys.get(atom).flatMap(copyBy(atom, _)))).filter(_.size > 1)
-    linked(ReductionPlanner.wholeKeys(parts)).fold(parts.flatMap(linked))(Seq(_))
+  /** Each has an end for every hop that has a copy by the same variables. */
+  val links: Seq[Seq[Seq[AtomCopy]]] = graph.joins.flatMap { hops =>
+    val byVariables = hops.flatMap(endsOf).groupMap(_._1)(_._2).filter(_._2.size > 1)
+    byVariables.toSeq.sortBy(_._2.head.map(end => end.atom -> end.copy).head).map(_._2)
   }
 
-  def hasLinks: Boolean = links.nonEmpty
+  private val lookups = for {
+    lookup <- graph.lookups
+    sources = lookup.sources.flatMap(endsOf).toMap
+    hop <- lookup.targets.flatMap(_.tableHops)
+    (variables, Seq(target)) <- endsOf(hop).filter(end => sources.contains(end._1)).maxByOption(_._1.size)
+  } yield new ReductionPlan.Lookup(copied(sources(variables)), target)
 
-  def plan(limits: ReductionPlan.Limits): ReductionPlan = new ReductionPlan(
-    copied(reads.map(relation)),
-    copied(links.map(link => ReductionPlan.Link.of(copied(link)))),
-    copied(placedLookups.zipWithIndex.map { case ((_, (source, copy)), index) =>
-      new ReductionPlan.Lookup(copied(Seq(source)), new AtomCopy(atoms.size + index, copy))
-    }),
-    copied(bounds),
+  /** Whether any atom can thin another. */
+  def hasLinks: Boolean = links.nonEmpty || lookups.nonEmpty
+
+  /** Whether the atom, as the plan numbers it, is thinned by any other. */
+  def isLinked(atom: Int): Boolean =
+    links.flatten.flatten.exists(_.atom == atom) || lookups.exists(_.target.atom == atom)
+
+  /** @param tables what is known of the values in each of the layout's tables */
+  def plan(tables: Seq[LocalLayout.TableSummary], limits: ReductionPlan.Limits): ReductionPlan = new ReductionPlan(
+    copied(atoms.map(relation)),
+    copied(links.map(ends => new ReductionPlan.Link(copied(ends.map(copied))))),
+    copied(lookups),
+    copied(graph.bounds.filter(isTestable).flatMap(bound(_, tables)).distinct),
     null,
     limits
   )
 
   /** The layout's numbers for the columns that are wanted of one of the plan's atoms. */
-  def columns(planned: Int): Array[Int] = reads(planned).columns.map(copiesOf(reads(planned)).columnOf(_).get).toArray
+  def columns(planned: Int): Array[Int] = {
+    val read = atoms(planned).read
+    read.columns.map(copiesOf(read).columnOf(_).get).toArray
+  }
 
   /** What one of that atom's rows takes in a cell. */
   def rowBytes(planned: Int): Double =
-    layout.definition.tables(indexOf(reads(planned))).sample.unpackedRowBytes(columns(planned))
+    layout.definition.tables(indexOf(atoms(planned).read)).sample.unpackedRowBytes(columns(planned))
 
-  private def relation(read: TableRead): ReductionPlan.Relation = {
-    val copies = copiesOf(read)
+  private def relation(atom: ScanAtom): ReductionPlan.Relation = {
+    val (read, copies) = (atom.read, copiesOf(atom.read))
     val ranges = read.ranges.map(range => new RangeFilter(copies.columnOf(range.column).get, range.low, range.high))
     val predicates = read.predicates.map[RowPredicate] { condition =>
       val own = TableRead.columnsOf(condition)
@@ -74,60 +74,43 @@ private final class ReductionPlanner(
         settings
       )
     }
-    new ReductionPlan.Relation(
-      indexOf(read),
-      read.table.rows,
-      copied(ranges),
-      copied(predicates),
-      ReductionPlan.Relation.ANY_COPY)
+    val readCopy = if (atom.isRead) ReductionPlan.Relation.ANY_COPY else ReductionPlan.Relation.NEVER_READ
+    new ReductionPlan.Relation(indexOf(read), read.table.rows, copied(ranges), copied(predicates), readCopy)
   }
 
-  /** The stated bounds, what follows from them and from the equalities, and of all that only what a link can test. */
-  private def bounds: Seq[InequalityBound] = {
-    val stated = join.bounds.filter(bound => holdsFor(bound.low) && holdsFor(bound.high))
-    val carried =
-      for (bound <- stated; low <- equalTo(bound.low); high <- equalTo(bound.high))
-        yield bound.between(low, high)
-    val equalities = for {
-      parts <- join.variables if parts.size > 1
-      part <- parts
-      low <- exactColumns(part)
-      high <- exactColumns(part) if low != high
-    } yield new InequalityBound(low, high, 1, 0, 0)
-    for {
-      bound <- (ImpliedBounds.closure(stated.asJava).asScala.toSeq ++ carried ++ equalities).distinct
-      low <- inLayout(bound.low)
-      high <- inLayout(bound.high)
-      if low.atom != high.atom && links.exists(link => Seq(low, high).forall(end => link.exists(_.atom == end.atom)))
-    } yield bound.between(low, high)
-  }
+  private def endsOf(hop: Hop): Map[Seq[Int], Seq[AtomCopy]] = hop
+    .ends(own => if (numberOf.contains(own.atom)) keysOf(own.atom) else Nil)
+    .transform((_, end) => end.map { case (atom, key) => new AtomCopy(numberOf(atom), keysOf(atom).indexOf(key)) })
 
-  /** Bounds on doubles and on divisors hold only for some values. */
-  private def holdsFor(measure: Measure): Boolean = !measure.mayBeOutOfRange || inLayout(measure).exists { placed =>
-    val extent = tables(indexOf(reads(placed.atom))).extent(placed.formula)
-    extent.magnitude < Measure.TAME && (!measure.divisor || extent.least > 0)
-  }
+  private def keysOf(atom: Int): Seq[TableKey] = copiesOf(graph.atoms(atom).read).keys
 
-  private def equalTo(measure: Measure): Seq[Measure] = {
-    val same = join.variables.flatten.map(exactColumns).find {
-      _.exists(other => other.atom == measure.atom && other.column == measure.column)
+  /** Only atoms that meet at a link can test a bound, and one between that link's own keys tells them nothing. */
+  private def isTestable(bound: AtomBound): Boolean = links.exists { ends =>
+    def endOf(atom: Int) = ends.indexWhere(_.exists(copy => numberOf.get(atom).contains(copy.atom)))
+    def isKey(atom: Int, value: Expression) = PartialFunction.cond(value) { case column: BoundReference =>
+      val copy = ends(endOf(atom)).find(_.atom == numberOf(atom)).get.copy
+      keysOf(atom)(copy).columns.exists(_._1 == column.ordinal)
     }
-    same.filterNot(_ => measure.mayBeOutOfRange).getOrElse(Seq(measure))
+    val (low, high) = (endOf(bound.lowAtom), endOf(bound.highAtom))
+    low >= 0 && high >= 0 && low != high && !(isKey(bound.lowAtom, bound.low) && isKey(bound.highAtom, bound.high))
   }
 
-  private def exactColumns(part: Map[Int, TableKey]): Seq[Measure] = part.toSeq.sortBy(_._1).collect {
-    case (atom, key) if key.isExact => new Measure("", atom, key.columns.head._1, false, false)
+  private def bound(over: AtomBound, tables: Seq[LocalLayout.TableSummary]): Option[InequalityBound] = {
+    val (lowRead, highRead) = (graph.atoms(over.lowAtom).read, graph.atoms(over.highAtom).read)
+    for {
+      low <- TableRead.rebound(over.low, copiesOf(lowRead).columnOf)
+      high <- TableRead.rebound(over.high, copiesOf(highRead).columnOf)
+      (lowTable, highTable) = (tables(indexOf(lowRead)), tables(indexOf(highRead)))
+      bound <- LayoutBounds.of(
+        over.bound,
+        numberOf(over.lowAtom),
+        low,
+        lowTable,
+        numberOf(over.highAtom),
+        high,
+        highTable)
+    } yield bound
   }
-
-  /** Only a column with a range is sure not to be null. */
-  private def inLayout(measure: Measure): Option[Measure] = for {
-    planned <- Some(atoms.indexOf(measure.atom)) if planned >= 0
-    if reads(planned).ranges.exists(_.column == measure.column)
-    column <- copiesOf(reads(planned)).columnOf(measure.column)
-  } yield new Measure("", planned, column, measure.floating, measure.divisor)
-
-  private def copyBy(atom: Int, key: TableKey): Option[AtomCopy] =
-    copiesOf(join.reads(atom)).copyBy(key).map(new AtomCopy(atoms.indexOf(atom), _))
 
   private def isLaidOut(read: TableRead): Boolean =
     layout.definition.indexOf(read.table).isDefined && copiesOf(read).serves(read)
@@ -137,18 +120,4 @@ private final class ReductionPlanner(
   private def copiesOf(read: TableRead): TableCopies = layout.definition.tables(indexOf(read)).copies
 
   private def copied[T](items: Seq[T]): java.util.List[T] = java.util.List.copyOf(items.asJava)
-}
-
-private object ReductionPlanner {
-
-  /** A variable's key for each atom that has a plain column in every one of its parts. */
-  def wholeKeys(parts: Seq[Map[Int, TableKey]]): Map[Int, TableKey] = parts
-    .flatMap(_.keys)
-    .distinct
-    .filter(atom => parts.forall(_.contains(atom)))
-    .map(atom => atom -> TableKey(parts.flatMap(_(atom).columns)))
-    .toMap
-
-  def wholeKeys(lookup: KeyLookup): (TableKey, TableKey) =
-    TableKey(lookup.keys.flatMap(_._1.columns)) -> TableKey(lookup.keys.flatMap(_._2.columns))
 }

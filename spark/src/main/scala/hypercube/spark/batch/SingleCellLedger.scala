@@ -23,8 +23,7 @@ private final class SingleCellLedger(estimate: JoinEstimate, survivors: Survivor
 
   override def answer(request: DriverRequest): Any = synchronized {
     request match {
-      case DriverRequest.ChargeSurvivors(atom, reader) =>
-        val rows = estimate.atoms.get(atom).rows
+      case DriverRequest.ChargeSurvivors(rows, reader) =>
         if (!mayBeLost || chargedRows(reader) + rows <= 1.5 * estimate.rows) chargedRows(reader) += rows
         else {
           val reason = "Fetching the join's rows once more would shuffle over 1.5 times the estimate"

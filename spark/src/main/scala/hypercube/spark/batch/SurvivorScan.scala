@@ -2,16 +2,18 @@ package hypercube.spark.batch
 
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.{ColumnarRowView, GeneratedCode}
+import hypercube.spark.recognise.CubeJoin
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, BoundReference, Expression}
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
 import org.apache.spark.sql.catalyst.plans.JoinType
-import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, Statistics}
 import org.apache.spark.sql.catalyst.plans.logical.statsEstimation.EstimationUtils
-import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, SinglePartition}
-import org.apache.spark.sql.execution.{BinaryExecNode, LeafExecNode, SparkPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
+import org.apache.spark.sql.catalyst.plans.physical.{AllTuples, Distribution, Partitioning, SinglePartition}
+import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 import org.apache.spark.sql.execution.joins.ShuffledHashJoinExec
+import org.apache.spark.sql.execution.{BinaryExecNode, LeafExecNode, SparkPlan}
 
 /** Stands for a scan of a table, and gives only the rows that a reduction has kept. */
 final case class SurvivorScan(output: Seq[Attribute], rows: RDD[ColumnarRows], count: Long, isOneTask: Boolean)
@@ -19,6 +21,17 @@ final case class SurvivorScan(output: Seq[Attribute], rows: RDD[ColumnarRows], c
   override def computeStats(): Statistics = Statistics(EstimationUtils.getOutputSize(output, count.max(1)))
 
   override protected def stringArgs: Iterator[Any] = Iterator(output, count)
+}
+
+object SurvivorScan {
+
+  /** Whether all that the plan reads is gathered in one task. */
+  def isOneTask(plan: LogicalPlan): Boolean = plan match {
+    case scan: SurvivorScan => scan.isOneTask
+    case cube: CubeJoin => cube.block.isInstanceOf[SingleCellBlock]
+    case stage: LogicalQueryStage => isOneTask(stage.logicalPlan)
+    case _ => plan.children.nonEmpty && plan.children.forall(isOneTask)
+  }
 }
 
 final case class SurvivorScanExec(output: Seq[Attribute], @transient rows: RDD[ColumnarRows], isOneTask: Boolean)
@@ -55,6 +68,8 @@ final case class SingleTaskJoinExec(
     ShuffledHashJoinExec(leftKeys, rightKeys, joinType, BuildRight, condition, left, right)
 
   override def output: Seq[Attribute] = join.output
+
+  override def requiredChildDistribution: Seq[Distribution] = Seq(AllTuples, AllTuples)
 
   override def outputPartitioning: Partitioning = SinglePartition
 

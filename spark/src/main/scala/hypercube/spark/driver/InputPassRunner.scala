@@ -15,11 +15,11 @@ import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.executor._
 import hypercube.spark.recognise.{FlattenedJoins, JoinSource, MultiJoin, Repeatability}
 import hypercube.spark.scope.{LeasedRdd, QueryScope, ScratchLease}
-import org.apache.spark.{SparkContext, TaskContext}
 import org.apache.spark.rdd.{RDD, UnionRDD}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.ReplicatedRdd
 import org.apache.spark.storage.StorageLevel
+import org.apache.spark.{SparkContext, TaskContext}
 
 /**
  * Runs passes over a join's inputs on the executors. A split is first scanned by a Spark task, and then stays in that
@@ -44,11 +44,10 @@ private final class InputPassRunner(
 
   private val opened = block.sources.zipWithIndex.map { case (source, index) =>
     reduced.get(index) match {
-      case Some(ReducedInput.InLayout(rows, survivors, owners, _)) =>
+      case Some(ReducedInput(rows, survivors, owners, _)) =>
         val inLayout = new OpenedSource(rows, InputCaching.ForJoin(rows.id, Some(survivors)))
         inLayout.locations ++= owners.indices.zip(owners)
         inLayout
-      case Some(ReducedInput.Computed(plan)) => open(source.copy(plan = plan))
       case None => open(source)
     }
   }

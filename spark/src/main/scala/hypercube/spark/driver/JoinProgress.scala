@@ -53,8 +53,8 @@ final class JoinProgress(round: Int) {
   }
 
   private[spark] def reduced(filterBytes: Long, passes: Int, millis: Long, remarks: Seq[String]): Unit = synchronized {
-    reduction = (filterBytes, passes)
-    phaseMillis.put("reduce", millis)
+    reduction = (reduction._1 + filterBytes, reduction._2 + passes)
+    phaseMillis.merge("reduce", millis, (sum, more) => sum + more)
     notes ++= remarks
   }
 

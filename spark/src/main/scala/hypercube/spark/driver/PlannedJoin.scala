@@ -25,9 +25,7 @@ private[spark] final class PlannedJoin private (
     val filters = source.selection.filters(atom)
     val unfiltered =
       filters.residual.isEmpty && filters.stated.forall(range => range == RangeFilter.notNull(range.column))
-    val beforeReduction = reduced.get(block.query.atom(atom).source).collect { case input: ReducedInput.InLayout =>
-      input.filteredRows
-    }
+    val beforeReduction = reduced.get(block.query.atom(atom).source).map(_.filteredRows)
     val whole = TableSnapshot.of(source.plan).filter(_ => unfiltered).map(_.rows)
     whole.orElse(beforeReduction).fold(statistics.unpruned.get(atom).statedRows)(_.toDouble)
   }

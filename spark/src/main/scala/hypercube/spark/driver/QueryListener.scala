@@ -6,7 +6,7 @@ trait QueryListener {
   /** Charges the query for a round. */
   def follow(round: JoinProgress): Unit
 
-  /** Has the query tell of a block's reduction, which comes before that block's round. */
+  /** Has the query tell of a reduction, which comes before its rounds. */
   def follow(reduction: ReductionProgress): Unit
 
   /** Takes back a round that has moved no row for the query. */

@@ -56,7 +56,7 @@ object DriverRequest {
   final case class SurvivorsMoved(otherRows: Long, bytes: Long) extends DriverRequest
 
   /** Asks leave to fetch an atom's rows for a single cell. A task and any task that redoes it are the same reader. */
-  final case class ChargeSurvivors(atom: Int, reader: Long) extends DriverRequest
+  final case class ChargeSurvivors(rows: Long, reader: Long) extends DriverRequest
   final case class CellFetched(bytes: Long) extends DriverRequest
   final case class CellFailed(reader: Long, cause: Array[Byte]) extends DriverRequest
 }

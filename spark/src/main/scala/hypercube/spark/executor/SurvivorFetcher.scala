@@ -16,8 +16,9 @@ import org.apache.spark.sql.hypercube.{PeerAddress, SparkSchedulerState}
  * Where a single cell's rows are charged.
  *
  * @param execution the SQL query that began the join, if one did
+ * @param rows how many one fetch brings
  */
-final case class CellAccount(ledger: Int, execution: Option[String])
+final case class CellAccount(ledger: Int, execution: Option[String], rows: Long)
 
 /**
  * Brings a task one atom's survivors from some shards of a layout.
@@ -41,9 +42,9 @@ final class SurvivorFetcher(handler: Int, atom: Int, columnCount: Int, task: Tas
 
   /** All in one chunk. If they are rows of a cell, they are charged before they move. */
   def all(shards: Seq[Int], cell: Option[CellAccount]): ColumnarRows = {
-    for (CellAccount(ledger, execution) <- cell) {
+    for (CellAccount(ledger, execution, rows) <- cell) {
       val reader = JoinTask.reader(task, execution)
-      runtime.ask[Any](ledger, DriverRequest.ChargeSurvivors(atom, reader))
+      runtime.ask[Any](ledger, DriverRequest.ChargeSurvivors(rows, reader))
       task.addTaskFailureListener { (_: TaskContext, cause: Throwable) =>
         Try(runtime.ask[Any](ledger, DriverRequest.CellFailed(reader, MessageSerializer.write(cause))))
         ()

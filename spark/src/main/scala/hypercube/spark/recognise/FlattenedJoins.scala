@@ -157,7 +157,7 @@ object FlattenedJoins extends PredicateHelper {
     case _ => true
   }
 
-  private[recognise] def conjuncts(condition: Expression): Seq[Expression] = splitConjunctivePredicates(condition)
+  def conjuncts(condition: Expression): Seq[Expression] = splitConjunctivePredicates(condition)
 
   private[recognise] def defined(columns: Seq[Expression], below: Map[ExprId, Expression]): Map[ExprId, Expression] =
     columns.collect { case alias: Alias => alias.exprId -> substitute(alias.child, below) }.toMap

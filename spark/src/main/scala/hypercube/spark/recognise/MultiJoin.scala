@@ -26,8 +26,10 @@ final case class TupleExpressions(fields: Seq[AtomColumn], conditions: Seq[Expre
  * @param round 1, or one more than the longest chain of blocks that feeds this one
  * @param joins what it was read from, with `output`
  */
-final class MultiJoin(val query: JoinQuery, val sources: Seq[JoinSource], val tuples: TupleExpressions, val round: Int)(
-    private[recognise] val joins: FlattenedJoins,
-    private[recognise] val output: Seq[Attribute]) {
+class MultiJoin(val query: JoinQuery, val sources: Seq[JoinSource], val tuples: TupleExpressions, val round: Int)(
+    private[spark] val joins: FlattenedJoins,
+    private[spark] val output: Seq[Attribute]) {
+  def sharesSources: Boolean = sources.size < query.size
+
   override def toString: String = query.atoms.stream.map(_.name).toList.toString
 }

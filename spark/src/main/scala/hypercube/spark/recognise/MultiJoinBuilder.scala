@@ -5,18 +5,17 @@ import scala.jdk.CollectionConverters._
 import hypercube.core.query.{Atom, AtomColumn, ImpliedBounds, InequalityBound, JoinQuery, Measure}
 import hypercube.spark.codegen.WordTypes
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.util.toPrettySQL
 
 /** Reads flattened joins as atoms, variables, filters, conditions and bounds. */
-final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribute], apart: Set[Int]) {
+final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribute], apart: Boolean) {
   private val atoms = joins.inputs.indices
   private val atomOf = atoms.flatMap(atom => joins.inputs(atom).output.map(_.exprId -> atom)).toMap
 
   private val written = joins.inputs.map(JoinInput.of)
   private val firstReaders = atoms.foldLeft(Vector.empty[Int]) { (firsts, atom) =>
     val earlier =
-      firsts.distinct.find(first => !apart(atom) && !apart(first) && written(atom).reads(written(first).base))
+      firsts.distinct.find(first => !apart && written(atom).reads(written(first).base))
     firsts :+ earlier.getOrElse(atom)
   }
   private val sources = firstReaders.distinct.map(atom => new SourceBuilder(written(atom).base))
@@ -157,8 +156,8 @@ object MultiJoinBuilder {
 
   /**
    * @param output columns of the inputs
-   * @param apart the atoms that must each have a source of their own
+   * @param apart whether each atom must have a source of its own
    */
-  def read(joins: FlattenedJoins, output: Seq[Attribute], apart: Set[Int] = Set.empty): MultiJoin =
+  def read(joins: FlattenedJoins, output: Seq[Attribute], apart: Boolean = false): MultiJoin =
     new MultiJoinBuilder(joins, output, apart).read()
 }

@@ -4,6 +4,7 @@ import hypercube.core.tile.RangeFilter
 import hypercube.spark.codegen.{AtomFilters, WordTypes}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.objects.InvokeLike
+import org.apache.spark.sql.catalyst.plans.logical.LocalRelation
 import org.apache.spark.sql.types.DecimalType
 
 /**
@@ -23,7 +24,7 @@ final case class TableRead(
    *
    * @param ordinalOf finds the table's column for one of those that the filters are bound to
    */
-  private[recognise] def filtered(filters: AtomFilters, ordinalOf: Int => Option[Int]): TableRead = {
+  private def filtered(filters: AtomFilters, ordinalOf: Int => Option[Int]): TableRead = {
     val more = (filters.stated ++ filters.derived).flatMap { range =>
       ordinalOf(range.column).map(new RangeFilter(_, range.low, range.high))
     }
@@ -38,16 +39,13 @@ final case class TableRead(
 object TableRead {
   private val LongestConstant = 1000
 
-  /** What the path's leaf must give, if that is a table. */
-  def of(path: RowPath): Option[TableRead] = TableSnapshot.of(path.leaf).flatMap { table =>
-    val builder = new SourceBuilder(path.leaf)
-    builder.filter(0, path.filters)
+  /** @param columns some of the table's, which the filters are over */
+  def of(table: TableSnapshot, columns: Seq[Attribute], filters: Seq[Expression]): TableRead = {
+    val builder = new SourceBuilder(LocalRelation(columns))
+    builder.filter(0, filters)
     val source = builder.result(1)
-    val columns = path.leaf.output.flatMap(table.ordinalOf)
-    Option.when(columns.size == path.leaf.output.size) {
-      TableRead(table, columns, Nil, Nil)
-        .filtered(source.selection.filters(0), at => table.ordinalOf(source.scanned(at)))
-    }
+    TableRead(table, columns.flatMap(table.ordinalOf), Nil, Nil)
+      .filtered(source.selection.filters(0), at => table.ordinalOf(source.scanned(at)))
   }
 
   /**

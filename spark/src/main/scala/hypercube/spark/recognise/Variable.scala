@@ -28,7 +28,7 @@ private object JoinEquality {
   }
 
   /** Integers of every width have the same words, so one column is the same operand whatever it is compared with. */
-  private def narrow(value: Expression): Expression = value match {
+  def narrow(value: Expression): Expression = value match {
     case Cast(child, to, _, _)
         if WordTypes.areIntegers(child.dataType) && WordTypes.areIntegers(to) && Cast.canUpCast(child.dataType, to) =>
       narrow(child)

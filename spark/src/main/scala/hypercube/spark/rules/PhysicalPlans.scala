@@ -1,11 +1,12 @@
 package hypercube.spark.rules
 
+import hypercube.spark.batch.SurvivorScanExec
 import hypercube.spark.{CubeJoinExec, MaterializedExec}
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
 import org.apache.spark.sql.execution.exchange.ReusedExchangeExec
+import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 
 /** What the rules over physical plans have in common. */
 private[spark] object PhysicalPlans extends AdaptiveSparkPlanHelper {
@@ -19,6 +20,7 @@ private[spark] object PhysicalPlans extends AdaptiveSparkPlanHelper {
   /** Whether any of the plan's rows come from one of our operators, in this stage or an earlier one. */
   def readsOurOperators(plan: SparkPlan): Boolean = find(plan) {
     case reused: ReusedExchangeExec => readsOurOperators(reused.child)
-    case step => step.isInstanceOf[CubeJoinExec] || step.isInstanceOf[MaterializedExec]
+    case _: CubeJoinExec | _: MaterializedExec | _: SurvivorScanExec => true
+    case _ => false
   }.nonEmpty
 }

@@ -5,8 +5,8 @@ import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Exist
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern.{LIMIT, OFFSET}
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.execution.QueryExecution
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
 import org.apache.spark.sql.types.ObjectType
 
 object PlanInternals {
@@ -16,10 +16,22 @@ object PlanInternals {
    * at its top, where Spark keeps the order of the sort below only for rows that are collected.
    */
   def resume(session: SparkSession, part: LogicalPlan): QueryExecution = {
-    val aligned = withAlignedExists(if (part.containsAnyPattern(LIMIT, OFFSET)) OptimizerBarrier(part) else part)
+    val aligned = withAlignedExists(notCollected(part))
     aligned.setAnalyzed()
     new QueryExecution(session, aligned, refreshPhaseEnabled = false)
   }
+
+  /** As [[resume]], for a plan that has been optimised to the end. */
+  def physical(session: SparkSession, optimised: LogicalPlan): SparkPlan = {
+    val plan = notCollected(optimised)
+    plan.setAnalyzed()
+    new QueryExecution(session, plan, refreshPhaseEnabled = false) {
+      override def optimizedPlan: LogicalPlan = plan
+    }.executedPlan
+  }
+
+  private def notCollected(part: LogicalPlan): LogicalPlan =
+    if (part.containsAnyPattern(LIMIT, OFFSET)) OptimizerBarrier(part) else part
 
   /**
    * Spark keeps only those columns of an EXISTS that equal a column of its join condition in every detail. A first

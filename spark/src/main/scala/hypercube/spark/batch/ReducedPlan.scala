@@ -1,0 +1,85 @@
+package hypercube.spark.batch
+
+import hypercube.spark.executor.CellAccount
+import hypercube.spark.recognise._
+import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock}
+import org.apache.spark.sql.catalyst.expressions.{Equality, Expression}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
+import org.apache.spark.sql.execution.SQLExecution
+
+/**
+ * A query's plan over its survivors.
+ *
+ * @param mayRaiseFalsely whether it may raise an error that the query as it was written would not
+ */
+private[spark] final case class ReducedPlan(plan: LogicalPlan, survivors: Survivors, mayRaiseFalsely: Boolean)
+
+private object ReducedPlan {
+
+  /** @param cutsGroups as in the plan's `ScanGraph` */
+  def of(opened: LogicalPlan, cutsGroups: Boolean, survivors: Survivors, placement: SurvivorPlacement): ReducedPlan = {
+    val rewriter = new Rewriter(survivors, placement)
+    val cells = opened.collect { case block: OpenBlock if placement.isSingleCell(block) => block }
+    ReducedPlan(rewriter.closed(opened, None), survivors, cutsGroups || cells.exists(rewriter.mayFailEarly))
+  }
+
+  private final class Rewriter(survivors: Survivors, placement: SurvivorPlacement) {
+    private val execution = Option(survivors.runtime.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
+
+    /** @param ledger that of the single cell which the plan is an input of */
+    def closed(plan: LogicalPlan, ledger: Option[Int]): LogicalPlan = plan match {
+      case scan: NumberedScan =>
+        placement.atomOf.get(scan.number).fold(scan.written) { atom =>
+          val account = ledger.map(CellAccount(_, execution, survivors.counts(atom).rows))
+          if (placement.isGathered(scan)) survivors.gathered(scan, atom, account) else survivors.inPlace(scan, atom)
+        }
+      case open: OpenBlock => open.cube.copy(block = reduced(open))(open.cube.written)
+      case _ => plan.mapChildren(closed(_, ledger))
+    }
+
+    /**
+     * A cell evaluates each input's keys and filters on all of that input's rows, where Spark's joins might have removed
+     * the row first. A filter that the reduction has tested has raised no error.
+     */
+    def mayFailEarly(block: OpenBlock): Boolean = {
+      def readsOneInput(value: Expression) =
+        block.joins.inputs.exists(input => value.references subsetOf input.outputSet)
+      val early = block.joins.conditions.filter {
+        case Equality(left, right) => readsOneInput(left) && readsOneInput(right)
+        case other => readsOneInput(other)
+      }
+      !early.forall(FlattenedJoins.cannotFail) || block.inputs.exists(_.exists {
+        case Filter(condition, scan: NumberedScan) if placement.atomOf.contains(scan.number) =>
+          !FlattenedJoins
+            .conjuncts(condition)
+            .forall(test => TableRead.isQuick(test) || FlattenedJoins.cannotFail(test))
+        case step => !step.expressions.forall(FlattenedJoins.cannotFail)
+      })
+    }
+
+    private def reduced(open: OpenBlock): ReducedJoin = {
+      val ledger = Option.when(placement.isSingleCell(open))(survivors.runtime.scheduler.newShuffleId())
+      val sources = open.block.sources.zip(open.children).map { case (source, input) =>
+        source.copy(plan = closed(input, ledger))
+      }
+      ledger match {
+        case Some(id) =>
+          val fetched = open.children.map(atomsOf(_).map(survivors.counts))
+          new SingleCellBlock(open.block, sources, survivors, id, fetched)
+        case None =>
+          val direct = open.children.zipWithIndex.collect {
+            case (scan: NumberedScan, source) if placement.atomOf.contains(scan.number) =>
+              source -> survivors.byShard(placement.atomOf(scan.number))
+          }
+          new GridBlock(open.block, sources, direct.toMap)
+      }
+    }
+
+    /** Without those of the blocks in it. */
+    private def atomsOf(input: LogicalPlan): Seq[Int] = input match {
+      case scan: NumberedScan => placement.atomOf.get(scan.number).toSeq
+      case _: OpenBlock => Nil
+      case _ => input.children.flatMap(atomsOf)
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package hypercube.spark.batch
+
+import scala.collection.mutable
+
+import hypercube.spark.codegen.InputEvaluationException
+import hypercube.spark.recognise.{PlanEquivalence, Repeatability, TableSnapshot}
+import hypercube.spark.scope.{QueryScope, QueryScopes}
+import org.apache.spark.sql.catalyst.expressions.{Literal, ScalarSubquery}
+import org.apache.spark.sql.catalyst.optimizer.{ConstantFolding, UnwrapCastInBinaryComparison}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
+import org.apache.spark.sql.catalyst.trees.TreePattern.SCALAR_SUBQUERY
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PlanInternals
+
+/**
+ * Computes the scalar subqueries of a query's filters ahead, so that a reduction can use a filter such as "since the
+ * newest day". Spark would compute them before any row is read too, and once for each input of a block.
+ */
+private final class ScalarSubqueries(session: SparkSession, scope: QueryScope) {
+  private val values = mutable.Map.empty[Any, Option[Literal]]
+
+  /** The same plan if it has none. */
+  def foldedInto(opened: LogicalPlan): LogicalPlan = {
+    val known = opened.transformUpWithPruning(_.containsPattern(SCALAR_SUBQUERY)) { case filter: Filter =>
+      filter.transformExpressions {
+        case subquery: ScalarSubquery if isFoldable(subquery) =>
+          values.getOrElseUpdate(PlanEquivalence.key(subquery.plan), valueOf(subquery)).getOrElse(subquery)
+      }
+    }
+    if (known eq opened) opened else UnwrapCastInBinaryComparison(ConstantFolding(known))
+  }
+
+  /** A block would start the query's other blocks, which have yet to be reduced. */
+  private def isFoldable(subquery: ScalarSubquery): Boolean =
+    !subquery.isCorrelated && Repeatability.isRepeatable(subquery.plan) && subquery.plan.subqueriesAll.isEmpty &&
+      subquery.plan.collectLeaves().forall(TableSnapshot.of(_).isDefined)
+
+  /** An error is left for Spark to raise, if it comes to that. */
+  private def valueOf(subquery: ScalarSubquery): Option[Literal] =
+    try {
+      val rows = QueryScopes.of(session.sparkContext).attempt(scope) { _ =>
+        PlanInternals.physical(session, subquery.plan).executeTake(2)
+      }
+      Option.when(rows.length < 2)(Literal(rows.headOption.map(_.get(0, subquery.dataType)).orNull, subquery.dataType))
+    } catch { case InputEvaluationException() => None }
+}

@@ -1,0 +1,71 @@
+package hypercube.spark.batch
+
+import hypercube.core.reduce.ReductionResult
+import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock, OpenedPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LocalRelation, LogicalPlan}
+
+/**
+ * Decides where a query's survivors are joined. If they are few, one task gathers them, each block is a single cell, and
+ * Spark runs the rest of the query in that task too. Many are read where they lie, and their blocks get grids.
+ *
+ * @param cellBytes what one task may gather
+ */
+private final class SurvivorPlacement(planner: ReductionPlanner, result: ReductionResult, cellBytes: Long) {
+  import SurvivorPlacement._
+
+  /** By scan, the atom whose survivors it gives. */
+  val atomOf: Map[Int, Int] = planner.atoms.zipWithIndex.collect {
+    case (atom, planned) if atom.isRead => atom.scan -> planned
+  }.toMap
+
+  val gathersAll: Boolean = result.paths <= MostPathsInOneTask && atomOf.values.map(bytesOf).sum <= cellBytes
+
+  /** By scan, those that links tie it to. */
+  private val components = planner.links.foldLeft(Seq.empty[Set[Int]]) { (known, link) =>
+    val scans = link.flatten.map(end => planner.atoms(end.atom).scan).toSet
+    val (touching, apart) = known.partition(_.exists(scans))
+    apart :+ touching.foldLeft(scans)(_ ++ _)
+  }
+
+  /** A scan that is small enough is gathered whatever becomes of the others, since that spares a task on each executor. */
+  def isGathered(scan: NumberedScan): Boolean = atomOf.get(scan.number).exists { atom =>
+    gathersAll || result.paths <= MostPathsInOneTask && bytesOf(atom) <= cellBytes / atomOf.size
+  }
+
+  /** The paths were counted only along links, so an input that none ties to the largest must be a small table. */
+  def isSingleCell(block: OpenBlock): Boolean = cellBytes >= 0 && block.children.forall(fitsOneTask) && {
+    val largest = OpenedPlan.scansOf(block.children.maxBy(rowsOf)).map(_.number).toSet
+    val tied = components.filter(_.exists(largest)).foldLeft(largest)(_ ++ _)
+    block.children.forall { input =>
+      rowsOf(input) <= SmallTableRows || OpenedPlan.scansOf(input).exists(scan => tied(scan.number))
+    }
+  }
+
+  private def fitsOneTask(plan: LogicalPlan): Boolean = plan match {
+    case scan: NumberedScan if atomOf.contains(scan.number) => isGathered(scan)
+    case leaf: LeafNode => rowsOf(leaf) <= SmallTableRows
+    case block: OpenBlock => isSingleCell(block)
+    case _ => plan.children.forall(fitsOneTask)
+  }
+
+  /** What the plan reads. */
+  private def rowsOf(plan: LogicalPlan): Double = plan match {
+    case scan: NumberedScan => atomOf.get(scan.number).fold(scan.table.rows)(result.atoms.get(_).rows).toDouble
+    case values: LocalRelation => values.data.size
+    case _: LeafNode => Double.PositiveInfinity
+    case _ => plan.children.map(rowsOf).sum
+  }
+
+  private def bytesOf(atom: Int): Double = result.atoms.get(atom).rows * (IndexBytes + planner.rowBytes(atom))
+}
+
+private object SurvivorPlacement {
+
+  /** What a row takes in a cell beside its columns: its place in an index, and its packed form. */
+  private val IndexBytes = 80
+
+  /** A few seconds' work at most, since bounds spare the join most of them. */
+  private val MostPathsInOneTask = 1e8
+
+  private val SmallTableRows = 10000
+}

@@ -1,0 +1,90 @@
+package hypercube.spark.recognise.scans
+
+import hypercube.spark.recognise._
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PlanInternals
+
+/** A scan of a table that can be laid out. Spark may use one scan in two places of a plan, so each place has a number. */
+final case class NumberedScan(number: Int, output: Seq[Attribute])(val table: TableSnapshot, val written: LogicalPlan)
+    extends LeafNode {
+  override protected def otherCopyArgs: Seq[AnyRef] = Seq(table, written)
+}
+
+/**
+ * A block whose sources can be seen as its children.
+ *
+ * @param block the cube's join, with a source of its own for each atom
+ */
+final case class OpenBlock(children: Seq[LogicalPlan])(val cube: CubeJoin, val block: MultiJoin) extends LogicalPlan {
+  override def output: Seq[Attribute] = cube.output
+
+  /** By atom, its child below the filters and projections that the block applies by itself. */
+  def inputs: Seq[LogicalPlan] = children.indices.map { atom =>
+    def over(part: LogicalPlan): LogicalPlan =
+      if (part eq block.sources(atom).plan) children(atom) else part.withNewChildren(part.children.map(over))
+    over(joins.inputs(atom))
+  }
+
+  def joins: FlattenedJoins = block.joins
+
+  override protected def otherCopyArgs: Seq[AnyRef] = Seq(cube, block)
+
+  override protected def withNewChildrenInternal(others: IndexedSeq[LogicalPlan]): LogicalPlan =
+    OpenBlock(others)(cube, block)
+}
+
+/** Turns an optimised plan into one tree that shows every scan whose rows may be thinned, also those inside blocks. */
+final class OpenedPlan private (session: SparkSession) {
+  private var scans = 0
+
+  /** @param mayMove whether rows may come in other partitions and another order than their table has them in */
+  private def open(plan: LogicalPlan, mayMove: Boolean): LogicalPlan = plan match {
+    case cube: CubeJoin => openBlock(cube)
+    case _: UnionLoop | _: WithCTE => plan
+    case leaf: LeafNode => if (mayMove) numbered(leaf, leaf.output) else leaf
+    case _: Sample => plan.mapChildren(open(_, mayMove = false))
+    case _ => plan.mapChildren(open(_, mayMove && plan.expressions.forall(_.deterministic)))
+  }
+
+  private def numbered(leaf: LogicalPlan, columns: Seq[Attribute]): LogicalPlan =
+    TableSnapshot.of(leaf).filter(table => columns.forall(table.ordinalOf(_).isDefined)).fold(leaf) { table =>
+      scans += 1
+      NumberedScan(scans - 1, columns)(table, leaf)
+    }
+
+  private def openBlock(cube: CubeJoin): LogicalPlan =
+    if (OpenedPlan.tablesOf(cube).isEmpty) cube
+    else {
+      val block = MultiJoinBuilder.read(cube.block.joins, cube.block.output, apart = true)
+      val children = block.sources.map { source =>
+        if (source.plan.children.isEmpty) numbered(source.plan, source.scanned)
+        else Some(open(finished(source), mayMove = true)).filter(OpenedPlan.scansOf(_).nonEmpty).getOrElse(source.plan)
+      }
+      OpenBlock(children)(cube, block)
+    }
+
+  /** A block hides its inputs from the last steps of the optimiser, which make joins of subqueries. */
+  private def finished(source: JoinSource): LogicalPlan = {
+    val plan = PlanInternals.resume(session, Project(source.scanned, source.plan)).optimizedPlan
+    if (plan.output.map(_.exprId) == source.scanned.map(_.exprId)) plan
+    else Project(plan.output.zip(source.scanned).map { case (value, as) => Alias(value, as.name)(as.exprId) }, plan)
+  }
+}
+
+object OpenedPlan {
+  def of(session: SparkSession, optimised: LogicalPlan): LogicalPlan =
+    new OpenedPlan(session).open(optimised, mayMove = true)
+
+  def scansOf(opened: LogicalPlan): Seq[NumberedScan] = opened.collect { case scan: NumberedScan => scan }
+
+  /** Those that the plan may read, as far as can be told without opening it. */
+  def tablesOf(plan: LogicalPlan): Seq[TableSnapshot] = leavesOf(plan).flatMap(TableSnapshot.of)
+
+  /** Also those within blocks. */
+  def leavesOf(plan: LogicalPlan): Seq[LogicalPlan] = plan.collectLeaves().flatMap {
+    case cube: CubeJoin => cube.block.sources.flatMap(source => leavesOf(source.plan))
+    case leaf => Seq(leaf)
+  }
+}

@@ -1,0 +1,211 @@
+package hypercube.spark.recognise.scans
+
+import scala.collection.mutable
+
+import hypercube.spark.recognise.FlattenedJoins.{conjuncts, isPlain, substitute}
+import hypercube.spark.rules.OptimizerBarrier
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
+import org.apache.spark.sql.catalyst.plans._
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
+import org.apache.spark.sql.types._
+
+/**
+ * The table of rules that says, for each operator, which rows of its inputs a query can need.
+ *
+ * A row is needed if it can be a witness of its [[Conjunction]]. Giving a scan any rows that include the needed ones
+ * leaves the answer as it is. An operator may then make wrong rows, from a group or a right side that has lost some of its
+ * own. But the conjunction holds of wrong rows too, so if one reached the answer, all that it depends on would have been
+ * needed, and it would be right.
+ */
+private final class WitnessRules(opened: LogicalPlan) {
+  import WitnessRules._
+
+  /** One for the whole plan, and one for each part that the plan above it does not vouch for. */
+  val conjunctions = mutable.ArrayBuffer.empty[Conjunction]
+
+  /** Each a list of equal keys: one that is looked up, and one in the rows that are needed only if they have it. */
+  val lookups = mutable.ArrayBuffer.empty[Seq[(Expression, Expression)]]
+
+  /** By scan, the nearest operator above it that nothing passes. */
+  val obstacles = mutable.Map.empty[Int, LogicalPlan]
+
+  /** Whether an aggregate or a window may see only a part of a group. Its wrong values may then raise an error. */
+  var cutsGroups = false
+
+  apart(opened, Set.empty)
+
+  private def apart(plan: LogicalPlan, tested: Set[ExprId]): (Conjunction, KnownColumns) = {
+    val conjunction = new Conjunction
+    conjunctions += conjunction
+    conjunction -> visit(plan, Reader(conjunction, tested, isRead = true))
+  }
+
+  /** Spark's copies of a plan have the same column ids, so nothing may be remembered of a column that has been dropped. */
+  private def visit(plan: LogicalPlan, reader: Reader): KnownColumns = byRule(plan, reader).only(idsIn(plan.output))
+
+  private def byRule(plan: LogicalPlan, reader: Reader): KnownColumns = plan match {
+    case _ if !plan.expressions.forall(_.deterministic) => opaque(plan, reader)
+    case join: Join if !join.duplicateResolved => opaque(plan, reader)
+
+    case scan: NumberedScan =>
+      val witness = new TableWitness(scan, reader.isRead)
+      reader.conjunction.witnesses += witness
+      KnownColumns(scan.output.map(_.exprId).zip(witness.symbols).toMap)
+
+    // These make each row from one row of their input, whatever the other rows are.
+    case Filter(condition, child) => inner(Seq(child), Seq(condition), reader)
+    case Project(columns, child) => computed(columns, visit(child, reader.below(columns)))
+    case Expand(projections, output, child) =>
+      val common = output.zip(projections.transpose).collect {
+        case (column, (only: Attribute) +: others) if others.forall(_ == only) => Alias(only, "")(column.exprId)
+      }
+      computed(common, visit(child, reader.below(common)))
+    case _: Generate | _: Sort | _: RepartitionOperation | _: OptimizerBarrier => visit(plan.children.head, reader)
+
+    // Every row has a partner on each side. A semi join needs no other row of its right side than such partners.
+    case block: OpenBlock =>
+      inner(block.inputs, block.joins.conditions ++ block.joins.alternatives.map(_.reduce(Or)), reader)
+    case Join(_, _, _: InnerLike | LeftSemi, condition, _) => inner(plan.children, condition.toSeq, reader)
+
+    // A left row may lack a partner, so the right side never thins the left. It must keep all the partners there are.
+    case Join(left, right, LeftOuter | LeftSingle | LeftAnti | ExistenceJoin(_), condition, _) =>
+      outer(left, right, condition, reader)
+    case Join(left, right, RightOuter, condition, _) => outer(right, left, condition, reader)
+
+    case union: Union => united(union, reader)
+    case aggregate: Aggregate if aggregate.groupingExpressions.nonEmpty => grouped(aggregate, reader)
+    case window: Window => partitioned(window.child, window.partitionSpec, reader)
+    case top: WindowGroupLimit => partitioned(top.child, top.partitionSpec, reader)
+
+    case _ => opaque(plan, reader)
+  }
+
+  /** A LIMIT, a full join, a global aggregate and whatever is unknown may depend on every row of their inputs. */
+  private def opaque(plan: LogicalPlan, reader: Reader): KnownColumns = {
+    if (reader.isRead) {
+      OpenedPlan.scansOf(plan).foreach(scan => obstacles(scan.number) = plan)
+      plan.children.foreach(apart(_, Set.empty))
+    }
+    KnownColumns(Map.empty)
+  }
+
+  private def inner(inputs: Seq[LogicalPlan], conditions: Seq[Expression], reader: Reader): KnownColumns = {
+    val known = inputs.map(visit(_, reader.testing(conditions))).reduce(_ ++ _)
+    reader.conjunction.conditions ++= overSymbols(conditions, known)
+    known
+  }
+
+  /** NOT IN's condition is no equality, so its right side is looked up by nothing, and keeps its NULLs. */
+  private def outer(kept: LogicalPlan, optional: LogicalPlan, on: Option[Expression], reader: Reader): KnownColumns = {
+    val left = visit(kept, reader)
+    if (!reader.isRead) left
+    else {
+      val (conjunction, right) = apart(optional, idsIn(on.toSeq))
+      conjunction.conditions ++= overSymbols(on.toSeq, right)
+      val keys = on.toSeq.flatMap(conjuncts).flatMap {
+        case EqualTo(x, y) => Seq(x -> y, y -> x).map { case (own, other) => (own, left.traced, other) }
+        case EqualNullSafe(x, y) => Seq(x -> y, y -> x).map { case (own, other) => (own, left.values, other) }
+        case _ => Nil
+      }
+      lookups += keys.map { case (own, columns, other) => substitute(own, columns) -> substitute(other, right.values) }
+      left ++ right.vouchingOnlyFor(Set.empty)
+    }
+  }
+
+  /** A partner may lie in any branch, so each branch has a conjunction of its own. */
+  private def united(union: Union, reader: Reader): KnownColumns = {
+    val symbols = union.output.map(_.newInstance().withNullability(true))
+    val branches = union.children.map { child =>
+      val tested = union.output.zip(child.output).collect { case (as, own) if reader.tested(as.exprId) => own.exprId }
+      val conjunction = new Conjunction
+      val known = visit(child, Reader(conjunction, tested.toSet, reader.isRead))
+      val values = symbols.zip(child.output).flatMap { case (symbol, own) =>
+        known.values.get(own.exprId).map(symbol.exprId -> _)
+      }
+      UnionBranch(conjunction, values.toMap)
+    }
+    reader.conjunction.witnesses += new UnionWitness(symbols, branches)
+    KnownColumns(union.output.map(_.exprId).zip(symbols).toMap)
+  }
+
+  /**
+   * Only the keys pass. Every row of a group has them, so if one row is a witness, they all are. DISTINCT is the case in
+   * which every column is a key.
+   */
+  private def grouped(aggregate: Aggregate, reader: Reader): KnownColumns = {
+    val (aggregated, keys) = aggregate.aggregateExpressions.partition(_.exists(_.isInstanceOf[AggregateExpression]))
+    val plain = AttributeSet(aggregate.groupingExpressions.collect {
+      case key: Attribute if hasOneSpelling(key) => key
+    })
+    val passed = keys.filter(_.references.subsetOf(plain))
+    cutsGroups ||= aggregated.nonEmpty && passed.exists(key => reader.tested(key.exprId))
+    computed(passed, visit(aggregate.child, reader.below(passed)))
+  }
+
+  /**
+   * A window gives each row of its input, with values that depend on the row's whole partition. If the plan above tests
+   * more than the keys, a witness that is never read finds the rows that matter, and their partitions are looked up.
+   */
+  private def partitioned(input: LogicalPlan, by: Seq[Expression], reader: Reader): KnownColumns = {
+    val keys = by.collect { case key: Attribute if hasOneSpelling(key) => key.exprId }
+    val tested = reader.tested.intersect(idsIn(input.output))
+    cutsGroups ||= reader.isRead && tested.nonEmpty
+    if (!reader.isRead) visit(input, reader)
+    else if (tested.subsetOf(keys.toSet)) visit(input, reader).vouchingOnlyFor(keys.toSet)
+    else {
+      val rows = visit(input, reader.copy(isRead = false))
+      val (_, whole) = apart(input, keys.toSet)
+      lookups += keys.flatMap(key => rows.values.get(key).zip(whole.values.get(key)))
+      whole.vouchingOnlyFor(Set.empty) ++ rows
+    }
+  }
+}
+
+private object WitnessRules {
+
+  /** Each projection that uses a computed column twice doubles its expression. */
+  private val MostNodes = 200
+
+  /**
+   * What the plan above wants of a part.
+   *
+   * @param tested the part's columns that the conjunction may have conditions on
+   * @param isRead false if the part is visited only for its witnesses, and another time for the rows that its scans give
+   */
+  private final case class Reader(conjunction: Conjunction, tested: Set[ExprId], isRead: Boolean) {
+    def testing(conditions: Seq[Expression]): Reader = copy(tested = tested ++ idsIn(conditions))
+
+    def below(columns: Seq[NamedExpression]): Reader = copy(tested = idsIn(columns.filter(as => tested(as.exprId))))
+  }
+
+  private def idsIn(expressions: Seq[Expression]): Set[ExprId] = expressions.flatMap(_.references).map(_.exprId).toSet
+
+  private def overSymbols(conditions: Seq[Expression], known: KnownColumns): Seq[Expression] =
+    conditions.flatMap(conjuncts).flatMap(valueOf(_, known.values))
+
+  private def valueOf(expression: Expression, columns: Map[ExprId, Expression]): Option[Expression] =
+    Option
+      .when(isPlain(expression) && idsIn(Seq(expression)).forall(columns.contains))(substitute(expression, columns))
+      .filter(_.map(identity).size <= MostNodes)
+
+  private def computed(columns: Seq[NamedExpression], below: KnownColumns): KnownColumns = {
+    val definitions = columns.map {
+      case alias: Alias => alias.exprId -> alias.child
+      case column => column.exprId -> column
+    }
+    KnownColumns(
+      definitions.flatMap { case (id, value) => valueOf(value, below.values).map(id -> _) }.toMap,
+      definitions.collect {
+        case (id, column: Attribute) if below.origins.contains(column.exprId) => id -> below.origins(column.exprId)
+      }.toMap
+    )
+  }
+
+  /** Otherwise the rows of one group may differ in it, as 'a' and 'A' do under a collation, or 0.0 and -0.0. */
+  private def hasOneSpelling(column: Attribute): Boolean = column.dataType match {
+    case FloatType | DoubleType | _: StructType | _: ArrayType | _: MapType => false
+    case other => UnsafeRowUtils.isBinaryStable(other)
+  }
+}
