@@ -10,8 +10,10 @@ import java.util.stream.Stream;
  * One shard of one copy of a table: its rows, grouped by the copy's key and sorted within each group.
  *
  * @param twins by the other copy. The first copy has an index for each of the others, and they have one for the first
+ * @param lags known only in the first copy
  */
-public record KeyedShard(int size, List<PackedColumn> columns, KeyGroups groups, Map<Integer, TwinIndex> twins) {
+public record KeyedShard(
+        int size, List<PackedColumn> columns, KeyGroups groups, Map<Integer, TwinIndex> twins, OrderLags lags) {
 
     public PackedColumn column(int index) {
         return columns.get(index);

@@ -209,7 +209,8 @@ public final class LayoutBuilder {
         }
         List<PackedColumn> columns =
                 Stream.of(rows.columns()).map(new ColumnEncoder(order)::encode).toList();
-        var built = new KeyedShard(rows.size(), columns, groups, Map.copyOf(twins));
+        OrderLags lags = copy == 0 ? OrderLags.of(rows, orderColumn) : OrderLags.NONE;
+        var built = new KeyedShard(rows.size(), columns, groups, Map.copyOf(twins), lags);
         storage.keep(built.arrays());
         return built;
     }

@@ -26,13 +26,13 @@ public final class LocalLayout {
      *
      * @param extremes by column
      */
-    public record TableSummary(long rows, List<ColumnExtremes> extremes) implements Serializable {
+    public record TableSummary(long rows, List<ColumnExtremes> extremes, OrderLags lags) implements Serializable {
         /** Of these rows alone. If they are a sample, no answer may rely on it. */
-        public static TableSummary of(ColumnarRows rows) {
+        public static TableSummary of(ColumnarRows rows, int orderColumn) {
             var encoder = new ColumnEncoder(rows.size());
             var extremes = Stream.of(rows.columns())
                     .map(column -> encoder.encode(column).extremes());
-            return new TableSummary(rows.size(), extremes.toList());
+            return new TableSummary(rows.size(), extremes.toList(), OrderLags.of(rows, orderColumn));
         }
 
         public Formula.Extent extent(Formula formula) {
@@ -42,7 +42,7 @@ public final class LocalLayout {
         public TableSummary and(TableSummary other) {
             var both = IntStream.range(0, extremes.size())
                     .mapToObj(column -> extremes.get(column).and(other.extremes.get(column)));
-            return new TableSummary(rows + other.rows, both.toList());
+            return new TableSummary(rows + other.rows, both.toList(), lags.and(other.lags));
         }
     }
 
@@ -128,6 +128,8 @@ public final class LocalLayout {
                         .map(shard -> shard.column(column).extremes())
                         .reduce(ColumnExtremes.NONE, ColumnExtremes::and));
         return new TableSummary(
-                Stream.of(shards[table][0]).mapToLong(KeyedShard::size).sum(), extremes.toList());
+                Stream.of(shards[table][0]).mapToLong(KeyedShard::size).sum(),
+                extremes.toList(),
+                Stream.of(shards[table][0]).map(KeyedShard::lags).reduce(OrderLags.NONE, OrderLags::and));
     }
 }

@@ -9,9 +9,14 @@ import java.util.stream.Stream;
 public sealed interface Formula extends Serializable {
 
     /** The least and the greatest of some values. If one of them is NaN, so is the magnitude. */
-    record Extent(double least, double greatest) {
+    record Extent(double least, double greatest) implements Serializable {
         public double magnitude() {
             return Math.max(Math.abs(least), Math.abs(greatest));
+        }
+
+        /** Of these values and the other's. */
+        public Extent and(Extent other) {
+            return new Extent(Math.min(least, other.least), Math.max(greatest, other.greatest));
         }
     }
 
@@ -73,8 +78,7 @@ public sealed interface Formula extends Serializable {
         public Extent extent(Function<Read, Extent> columns) {
             return options.stream()
                     .map(option -> option.extent(columns))
-                    .reduce((one, other) ->
-                            new Extent(Math.min(one.least, other.least), Math.max(one.greatest, other.greatest)))
+                    .reduce(Extent::and)
                     .orElseThrow();
         }
     }

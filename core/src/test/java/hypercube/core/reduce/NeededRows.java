@@ -1,7 +1,7 @@
 package hypercube.core.reduce;
 
+import hypercube.core.query.Formula;
 import hypercube.core.query.InequalityBound;
-import hypercube.core.query.Measure;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -134,15 +135,40 @@ final class NeededRows {
 
     /** The bound's slack is for the reducer's rounding, and is no part of the condition. */
     private boolean holds(InequalityBound bound, int lowRow, int highRow) {
-        var ceiling = exact(bound.high(), highRow)
-                .multiply(new BigDecimal(bound.factor()))
-                .add(new BigDecimal(bound.offset()));
-        return exact(bound.low(), lowRow).compareTo(ceiling) <= 0;
+        BigDecimal low = exact(bound.low().formula(), bound.low().atom(), lowRow);
+        BigDecimal high = exact(bound.high().formula(), bound.high().atom(), highRow);
+        return low != null
+                && high != null
+                && low.compareTo(high.multiply(new BigDecimal(bound.factor())).add(new BigDecimal(bound.offset())))
+                        <= 0;
     }
 
-    private BigDecimal exact(Measure measure, int row) {
-        Object value = table(measure.atom()).value(row, measure.column());
-        return value instanceof Double number ? new BigDecimal(number) : BigDecimal.valueOf((Long) value);
+    /** Null for a null. */
+    private BigDecimal exact(Formula formula, int atom, int row) {
+        if (formula instanceof Formula.Read read) {
+            Object value = table(atom).value(row, read.column());
+            return value == null
+                    ? null
+                    : value instanceof Double number ? new BigDecimal(number) : BigDecimal.valueOf((Long) value);
+        } else if (formula instanceof Formula.Sum sum) {
+            var total = new BigDecimal(sum.constant());
+            for (Formula.Multiple multiple : sum.multiples()) {
+                BigDecimal term = exact(multiple.term(), atom, row);
+                if (term == null) return null;
+                total = total.add(term.multiply(new BigDecimal(multiple.coefficient())));
+            }
+            return total;
+        }
+        var choice = (Formula.Choice) formula;
+        return choice.options().stream()
+                .map(option -> exact(option, atom, row))
+                .filter(Objects::nonNull)
+                .reduce((one, other) -> switch (choice.pick()) {
+                    case FIRST -> one;
+                    case LEAST -> one.min(other);
+                    case GREATEST -> one.max(other);
+                })
+                .orElse(null);
     }
 
     private BitSet withKeyOf(AtomCopy own, int row, AtomCopy other) {

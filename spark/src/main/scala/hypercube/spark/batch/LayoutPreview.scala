@@ -32,7 +32,9 @@ private final class LayoutPreview(
   private val definition = chosen.definition
   private val built = chosen.ready
   private val samples = built.fold(definition.tables.map(sample))(_.samples)
-  private val tables = built.fold(samples.map(TableSummary.of))(_.tables)
+  private val tables = built.fold(samples.zip(definition.tables).map { case (rows, table) =>
+    TableSummary.of(rows, table.copies.spec.orderColumn)
+  })(_.tables)
   private val selectivity = new SampledSelectivity(samples.asJava)
   private val settings = SessionSettings.of(session)
 

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import hypercube.core.layout.ColumnExtremes;
 import hypercube.core.layout.LocalLayout.TableSummary;
+import hypercube.core.layout.OrderLags;
 import hypercube.spark.LocalSpark;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -142,7 +143,7 @@ final class WordTuples {
                         .filter(Objects::nonNull)
                         .map(word -> new ColumnExtremes(word, word, word & Long.MAX_VALUE))
                         .reduce(new ColumnExtremes(Long.MAX_VALUE, Long.MIN_VALUE, 0), ColumnExtremes::and));
-        return new TableSummary(tuples.size(), extremes.toList());
+        return new TableSummary(tuples.size(), extremes.toList(), OrderLags.NONE);
     }
 
     private static Object value(int column, Long word) {

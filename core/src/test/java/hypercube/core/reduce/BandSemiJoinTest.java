@@ -1,0 +1,185 @@
+package hypercube.core.reduce;
+
+import static hypercube.core.reduce.RandomLayout.pick;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.query.Formula;
+import hypercube.core.query.InequalityBound;
+import hypercube.core.query.Measure;
+import hypercube.core.reduce.ReductionPlan.Link;
+import hypercube.core.reduce.ReductionPlan.Relation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Bounds on computed measures that may be null, over payments that arrive nearly in the order in which they were sent. */
+@Tag("slow")
+class BandSemiJoinTest {
+    private static final double SLACK = 1e-15;
+    private static final Formula SENT = new Formula.Read(TestTable.TIME, false);
+    private static final Formula ARRIVED = new Formula.Read(TestTable.FIRST_KEY + 2, false);
+    private static final Formula AMOUNT = new Formula.Read(TestTable.AMOUNT, true);
+    private static final Formula FEE_OR_NOTHING =
+            choice(Formula.Pick.FIRST, sum(0, 0.25, AMOUNT), new Formula.Sum(List.of(), 0));
+
+    private static final Formula[] TIMES = {
+        SENT,
+        ARRIVED,
+        choice(Formula.Pick.FIRST, ARRIVED, SENT),
+        choice(Formula.Pick.LEAST, ARRIVED, SENT),
+        choice(Formula.Pick.GREATEST, ARRIVED, sum(3, 1, SENT))
+    };
+    private static final Formula[] AMOUNTS = {
+        AMOUNT,
+        FEE_OR_NOTHING,
+        new Formula.Sum(List.of(new Formula.Multiple(1, AMOUNT), new Formula.Multiple(-1, FEE_OR_NOTHING)), 1)
+    };
+
+    /** {@code -Dtrials=10000} for a long run. */
+    @Test
+    void keepsEveryRowOfEveryAnswerWithTheBoundsThatLagsImply() {
+        int withMoreBounds = 0;
+        int trials = Integer.getInteger("trials", 150);
+        for (long seed = 0; seed < trials; seed++) {
+            var random = new Random(new SplittableRandom(seed).nextLong());
+            int keys = pick(random, 2, 6, 20);
+            var tables = Stream.generate(() -> payments(
+                    random,
+                    random.nextInt(20, 80),
+                    keys,
+                    200,
+                    random.nextInt(10) == 0 ? TestTable.ID : TestTable.TIME));
+            var layout = RandomLayout.of(
+                    tables.limit(2).toList(),
+                    3,
+                    LongStream.range(0, random.nextInt(2)).toArray());
+            ReductionPlan stated = path(random, layout, random.nextInt(2, 5), random.nextBoolean());
+            try (var members = new InMemoryMembers(layout, 2, random)) {
+                var summaries =
+                        stated.atoms().stream().map(atom -> members.summaries().get(atom.table()));
+                var implied = OrderDistances.implied(stated.links(), stated.bounds(), summaries.toList());
+                var all = Stream.concat(stated.bounds().stream(), implied.stream());
+                var survivors = members.reduce(plan(stated.atoms(), stated.links(), all.toList()))
+                        .await()
+                        .rows();
+                BitSet[] dropped = new NeededRows(layout, stated).given(survivors);
+                for (int atom = 0; atom < dropped.length; atom++) {
+                    survivors.get(atom).forEach(dropped[atom]::clear);
+                    assertEquals(new BitSet(), dropped[atom], "rows of an answer that were dropped, seed " + seed);
+                }
+                withMoreBounds += implied.isEmpty() ? 0 : 1;
+            }
+        }
+        assertTrue(withMoreBounds > trials / 5, "lags implied hardly anything");
+    }
+
+    /** Without a window, most searches would give up among the hub's rows. */
+    @Test
+    void keepsOnlyThePartneredRowsOfAHub() {
+        var random = new Random(0);
+        var layout = RandomLayout.of(List.of(payments(random, 800, 1, 4000, TestTable.TIME)), 1);
+        var hop = new Relation(0, layout.rows(), List.of(), List.of(), Relation.ANY_COPY);
+        var bounds = List.of(
+                bound(0, AMOUNT, 1, AMOUNT, 0),
+                bound(1, AMOUNT, 0, AMOUNT, 1),
+                bound(0, ARRIVED, 1, TIMES[2], -1),
+                bound(1, TIMES[2], 0, ARRIVED, 20));
+        var plan = plan(List.of(hop, hop), List.of(Link.of(List.of(new AtomCopy(0, 1), new AtomCopy(1, 0)))), bounds);
+        try (var members = new InMemoryMembers(layout, 1, random)) {
+            var survivors = members.reduce(plan).await().rows();
+            BitSet[] needed = new NeededRows(layout, plan).given(survivors);
+            for (int atom = 0; atom < needed.length; atom++) {
+                assertEquals(
+                        needed[atom].stream().boxed().toList(),
+                        survivors.get(atom).stream().sorted().toList());
+            }
+        }
+    }
+
+    private static TestTable payments(Random random, int size, int keys, int period, int orderColumn) {
+        long delay = pick(random, 1, 5, 30);
+        double unsent = random.nextInt(10) == 0 ? 0.05 : 0;
+        var rows = LongStream.range(0, size).mapToObj(id -> {
+            long sent = random.nextInt(period);
+            return Arrays.<Object>asList(
+                    id,
+                    random.nextLong(keys),
+                    random.nextLong(keys),
+                    random.nextInt(10) == 0 ? null : sent + random.nextLong(-1, delay),
+                    random.nextDouble() < unsent ? null : sent,
+                    random.nextInt(10) == 0 ? null : random.nextInt(-4, 40) / 2.0,
+                    "");
+        });
+        return new TestTable(rows.toList(), 2, orderColumn, 2, 64);
+    }
+
+    /** Some hops are unions of both tables. Each follows the one before, and comes soon after that or after the first. */
+    private static ReductionPlan path(Random random, RandomLayout layout, int length, boolean isRing) {
+        List<Relation> atoms = new ArrayList<>();
+        List<List<Integer>> hops = new ArrayList<>();
+        for (int hop = 0; hop < length; hop++) {
+            int first = atoms.size();
+            IntStream.range(0, random.nextInt(4) == 0 ? 2 : 1)
+                    .forEach(table -> atoms.add(new Relation(
+                            table, layout.tables().get(table).rows().size(), List.of(), List.of(), Relation.ANY_COPY)));
+            hops.add(IntStream.range(first, atoms.size()).boxed().toList());
+        }
+        var links = IntStream.range(isRing ? 0 : 1, length)
+                .mapToObj(hop ->
+                        new Link(List.of(end(hops.get((hop + length - 1) % length), 1), end(hops.get(hop), 0))));
+        List<InequalityBound> bounds = new ArrayList<>();
+        for (int hop = 1; hop < length; hop++) {
+            int anchor = random.nextBoolean() ? 0 : hop - 1;
+            between(random, hops.get(hop - 1), hops.get(hop), TIMES, -1, bounds);
+            between(random, hops.get(hop), hops.get(anchor), TIMES, random.nextInt(60), bounds);
+            if (random.nextBoolean()) between(random, hops.get(hop), hops.get(hop - 1), AMOUNTS, 1, bounds);
+        }
+        return plan(atoms, links.toList(), bounds);
+    }
+
+    /** A branch of a union now and then has no such bound. */
+    private static void between(
+            Random random,
+            List<Integer> lows,
+            List<Integer> highs,
+            Formula[] measures,
+            int offset,
+            List<InequalityBound> bounds) {
+        for (int low : lows) {
+            for (int high : highs) {
+                if (random.nextInt(10) > 0)
+                    bounds.add(bound(low, pick(random, measures), high, pick(random, measures), offset));
+            }
+        }
+    }
+
+    private static List<AtomCopy> end(List<Integer> atoms, int copy) {
+        return atoms.stream().map(atom -> new AtomCopy(atom, copy)).toList();
+    }
+
+    private static ReductionPlan plan(List<Relation> atoms, List<Link> links, List<InequalityBound> bounds) {
+        return new ReductionPlan(atoms, links, List.of(), bounds, null, RandomPlans.EAGER);
+    }
+
+    private static InequalityBound bound(int lowAtom, Formula low, int highAtom, Formula high, double offset) {
+        return new InequalityBound(
+                new Measure("", lowAtom, low, false), new Measure("", highAtom, high, false), 1, offset, SLACK);
+    }
+
+    private static Formula sum(double constant, double coefficient, Formula term) {
+        return new Formula.Sum(List.of(new Formula.Multiple(coefficient, term)), constant);
+    }
+
+    private static Formula choice(Formula.Pick pick, Formula... options) {
+        return new Formula.Choice(pick, List.of(options));
+    }
+}
