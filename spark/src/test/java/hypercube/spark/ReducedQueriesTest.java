@@ -36,6 +36,19 @@ class ReducedQueriesTest {
         reduced(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
     }
 
+    /** The layout has one of the two keys, and a null in the other must not fail the bound that would stand for it. */
+    @Test
+    void aSecondKeyMayBeJoinedNullSafely() {
+        var spark = batch(LocalSpark.session(Map.of("spark.hypercube.eager", true)));
+        Snapshots.hold(spark.sql("SELECT id, src, dst, nullif(id % 3, 0) AS kind FROM t"), 2)
+                .createOrReplaceTempView("t");
+        var sql = COUNT + " AND a.kind <=> b.kind";
+        Stream.of(COUNT, COUNT + " AND a.id > 1", COUNT + " AND a.id > 2")
+                .map(spark::sql)
+                .forEach(Hypercube::expect);
+        reduced(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+    }
+
     @Test
     void filtersThatAddDoublesInAnotherOrderAreNotShared() {
         var none = COUNT + " WHERE a.large + a.small + a.opposite > 0.5";

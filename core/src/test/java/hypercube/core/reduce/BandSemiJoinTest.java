@@ -82,6 +82,26 @@ class BandSemiJoinTest {
         assertTrue(withMoreBounds > trials / 5, "lags implied hardly anything");
     }
 
+    /** The second hop leaves 3 or more after the first has arrived, and the third within 100 of that arrival. */
+    @Test
+    void aWindowFromTheFirstHopGivesOneBetweenNeighbours() {
+        var rows = LongStream.range(0, 2)
+                .mapToObj(id -> Arrays.<Object>asList(id, 0L, 0L, 1003 * id + 5, 1000 * id, 0.0, ""));
+        var layout = RandomLayout.of(List.of(new TestTable(rows.toList(), 2, TestTable.TIME, 1, 64)), 1);
+        var links = Stream.of(0, 1).map(hop -> Link.of(List.of(new AtomCopy(hop, 1), new AtomCopy(hop + 1, 0))));
+        var bounds = List.of(bound(0, ARRIVED, 1, SENT, -3), bound(2, SENT, 0, ARRIVED, 100));
+        try (var members = new InMemoryMembers(layout, 1, new Random(0))) {
+            var table = members.summaries().get(0);
+            var implied = OrderDistances.implied(links.toList(), bounds, List.of(table, table, table));
+            assertEquals(
+                    List.of(List.of(2, 1)),
+                    implied.stream()
+                            .map(one -> List.of(one.low().atom(), one.high().atom()))
+                            .toList());
+            assertEquals(100 + 8 - 5 - 3, implied.get(0).offset(), 1e-6);
+        }
+    }
+
     /** Without a window, most searches would give up among the hub's rows. */
     @Test
     void keepsOnlyThePartneredRowsOfAHub() {

@@ -42,8 +42,11 @@ private object LayoutDesigner {
     wanted.groupBy(_.table).toSeq.sortBy { case (table, _) => (-table.rows, table.id) }.map { case (table, uses) =>
       val words = table.columns.indices.filter(column => WordTypes.hold(table.columns(column).dataType))
       val columns = reads(table).flatMap(neededColumns) ++ (if (words.size <= NarrowColumns) words else Nil)
-      val order = mostFrequent(measures.getOrElse(table, Nil)).headOption.map(_._1)
-      TableCopies(table, columns.distinct.sorted, chosenKeys(uses, queries.size), order)
+      val keys = chosenKeys(uses, queries.size)
+      // A key's rows all have the same value in each of its parts.
+      val parts = keys.filter(_.columns.size > 1).flatMap(_.columns.map(_._1))
+      val order = mostFrequent(measures.getOrElse(table, Nil).filterNot(parts.contains)).headOption.map(_._1)
+      TableCopies(table, columns.distinct.sorted, keys, order)
     }
   }
 
@@ -105,12 +108,16 @@ private object LayoutDesigner {
     }.distinct
   }
 
-  /** The columns that a bound compares with another row's. */
+  /**
+   * The columns that a bound compares with another row's. A time counts twice, since a row's other times mostly lie near
+   * it, and then profit from its order too.
+   */
   private def measuresOf(query: ScanGraph): Seq[(TableSnapshot, Int)] = query.bounds
     .flatMap(bound => Seq(bound.lowAtom -> bound.low, bound.highAtom -> bound.high))
-    .collect {
-      case (atom, column: BoundReference) if WordTypes.areExact(column.dataType) =>
-        query.atoms(atom).read.table -> column.ordinal
+    .flatMap {
+      case (atom, BoundReference(column, dataType, _)) if WordTypes.areExact(dataType) =>
+        Seq.fill(if (WordTypes.areTimes(dataType)) 2 else 1)(query.atoms(atom).read.table -> column)
+      case _ => Nil
     }
 
   private def neededColumns(read: TableRead): Seq[Int] =

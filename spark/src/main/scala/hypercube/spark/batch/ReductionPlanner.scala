@@ -4,7 +4,7 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.layout.LocalLayout
 import hypercube.core.query.InequalityBound
-import hypercube.core.reduce.{AtomCopy, ReductionPlan, RowPredicate}
+import hypercube.core.reduce.{AtomCopy, OrderDistances, ReductionPlan, RowPredicate}
 import hypercube.core.tile.RangeFilter
 import hypercube.spark.codegen.{LayoutPredicate, SessionSettings}
 import hypercube.spark.recognise.scans.{AtomBound, Hop, ScanAtom, ScanGraph}
@@ -45,9 +45,9 @@ private final class ReductionPlanner(val graph: ScanGraph, layout: ClusterLayout
   /** @param tables what is known of the values in each of the layout's tables */
   def plan(tables: Seq[LocalLayout.TableSummary], limits: ReductionPlan.Limits): ReductionPlan = new ReductionPlan(
     copied(atoms.map(relation)),
-    copied(links.map(ends => new ReductionPlan.Link(copied(ends.map(copied))))),
+    plannedLinks,
     copied(lookups),
-    copied(graph.bounds.filter(isTestable).flatMap(bound(_, tables)).distinct),
+    copied(bounds(tables)),
     null,
     limits
   )
@@ -83,6 +83,19 @@ private final class ReductionPlanner(val graph: ScanGraph, layout: ClusterLayout
     .transform((_, end) => end.map { case (atom, key) => new AtomCopy(numberOf(atom), keysOf(atom).indexOf(key)) })
 
   private def keysOf(atom: Int): Seq[TableKey] = copiesOf(graph.atoms(atom).read).keys
+
+  private def plannedLinks = copied(links.map(ends => new ReductionPlan.Link(copied(ends.map(copied)))))
+
+  /** Bounds that no link can test may still imply some that one can. */
+  private def bounds(tables: Seq[LocalLayout.TableSummary]): Seq[InequalityBound] = {
+    val placed = for {
+      over <- graph.bounds if numberOf.contains(over.lowAtom) && numberOf.contains(over.highAtom)
+      own <- bound(over, tables)
+    } yield own -> isTestable(over)
+    val summaries = atoms.map(atom => tables(indexOf(atom.read)))
+    val implied = OrderDistances.implied(plannedLinks, copied(placed.map(_._1)), copied(summaries))
+    (placed.collect { case (own, true) => own } ++ implied.asScala).distinct
+  }
 
   /** Only atoms that meet at a link can test a bound, and one between that link's own keys tells them nothing. */
   private def isTestable(bound: AtomBound): Boolean = links.exists { ends =>

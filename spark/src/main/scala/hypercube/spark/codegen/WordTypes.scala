@@ -24,6 +24,8 @@ object WordTypes {
 
   def areIntegers(dataType: DataType): Boolean = Seq(ByteType, ShortType, IntegerType, LongType).contains(dataType)
 
+  def areTimes(dataType: DataType): Boolean = Seq(DateType, TimestampType, TimestampNTZType).contains(dataType)
+
   /** The word of a value that is not null, of an exact type. */
   def of(literal: Literal): Long = (literal.value, literal.dataType) match {
     case (value: Decimal, decimal: DecimalType) => value.toJavaBigDecimal.movePointRight(decimal.scale).longValueExact

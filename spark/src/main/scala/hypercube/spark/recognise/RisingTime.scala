@@ -4,11 +4,12 @@ import java.time.{Duration, Instant, LocalDate}
 
 import scala.annotation.tailrec
 
+import hypercube.spark.codegen.WordTypes.areTimes
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.util.DateTimeConstants.MICROS_PER_DAY
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
-import org.apache.spark.sql.types.{DataType, DateType, TimestampNTZType, TimestampType}
+import org.apache.spark.sql.types.DateType
 
 /**
  * A function of a date or timestamp column that never falls as the column rises, such as its year, or its truncation to
@@ -76,13 +77,11 @@ private object RisingTime {
   def unapply(value: Expression): Option[RisingTime] = columnOf(value).map(new RisingTime(value, _))
 
   private def columnOf(value: Expression): Option[Attribute] = value match {
-    case column: Attribute => Option.when(isTime(column.dataType))(column)
-    case Cast(time, to, _, mode) if isTime(time.dataType) && isTime(to) && mode != EvalMode.TRY => columnOf(time)
+    case column: Attribute => Option.when(areTimes(column.dataType))(column)
+    case Cast(time, to, _, mode) if areTimes(time.dataType) && areTimes(to) && mode != EvalMode.TRY => columnOf(time)
     case TruncTimestamp(_: Literal, time, _) => columnOf(time)
     case TruncDate(date, _: Literal) => columnOf(date)
     case Year(date) => columnOf(date)
     case _ => None
   }
-
-  private def isTime(dataType: DataType): Boolean = Seq(DateType, TimestampType, TimestampNTZType).contains(dataType)
 }

@@ -50,7 +50,7 @@ private final class ScanGraphBuilder(rules: WitnessRules) {
 
     val hops = hopsOf(variables.zipWithIndex.flatMap { case (equal, variable) => equal.map(_ -> variable) })
     if (hops.size > 1) joins += hops
-    ValueBounds.of(others ++ partsOfKeys(variables), placeOf).foreach(bound(_, variables))
+    ValueBounds.of(others ++ partsOfKeys(variables, present), placeOf).foreach(bound(_, variables))
   }
 
   private def filter(witness: Witness, conditions: Seq[Expression]): Unit = witness match {
@@ -75,10 +75,13 @@ private final class ScanGraphBuilder(rules: WitnessRules) {
       apart :+ (touching.flatten ++ equation).distinct
     }
 
-  /** Where two witnesses share several variables, a layout may have only one of them as a key, and can test the others. */
-  private def partsOfKeys(variables: Seq[Seq[Attribute]]): Seq[Expression] = for {
+  /**
+   * Where two witnesses share several variables, a layout may have only one of them as a key, and can test the others. A
+   * null meets no bound, so not those that are joined null-safely.
+   */
+  private def partsOfKeys(variables: Seq[Seq[Attribute]], present: Seq[IsNotNull]): Seq[Expression] = for {
     parts <- variables.groupBy(_.map(symbol => ownerOf(symbol.exprId)).toSet).values.toSeq if parts.size > 1
-    equal <- parts
+    equal <- parts if present.exists(test => equal.contains(test.child))
     Seq(one, other) <- equal.combinations(2) if WordTypes.areExact(one.dataType) && one.dataType == other.dataType
   } yield EqualTo(one, other)
 
