@@ -15,15 +15,15 @@ final class GroupLayers {
 
     private GroupLayers() {}
 
-    static Syntax groupByAccount(Hops hops, Syntax below) {
+    static Syntax groupByAccount(HopGrammar hops, Syntax below) {
         return grouped(hops, below, accountKeys(hops), "$");
     }
 
-    static Syntax groupByOtherKey(Hops hops, Syntax below) {
+    static Syntax groupByOtherKey(HopGrammar hops, Syntax below) {
         return grouped(hops, below, otherKeys(hops), "$");
     }
 
-    static Syntax stackedGroups(Hops hops, Syntax below) {
+    static Syntax stackedGroups(HopGrammar hops, Syntax below) {
         var end = hops.end();
         var inner = hops.dice().chance(0.5)
                 ? grouped(hops, below, with(hops.account("t." + end), "t.tag"), "$")
@@ -33,13 +33,13 @@ final class GroupLayers {
         return hops.dice().chance(0.5) ? grouped(hops, relation, keys, "$") : windowed(hops, relation, keys);
     }
 
-    static Syntax rollup(Hops hops, Syntax below) {
+    static Syntax rollup(HopGrammar hops, Syntax below) {
         var keys = hops.dice().shuffled(List.of("t.src", "t.dst"));
         return grouped(
                 hops, below, keys, hops.dice().pick("ROLLUP ($)", "ROLLUP ($)", "CUBE ($)", "GROUPING SETS ($)"));
     }
 
-    static Syntax globalAggregate(Hops hops, Syntax below) {
+    static Syntax globalAggregate(HopGrammar hops, Syntax below) {
         return Syntax.of(
                 "WITH s AS (SELECT * FROM $ t) SELECT $ FROM s t CROSS JOIN (SELECT count(*) AS n, max(amount) AS most FROM s) g$",
                 below,
@@ -47,7 +47,7 @@ final class GroupLayers {
                 optional(" WHERE t.amount * 4 >= g.most"));
     }
 
-    static Syntax joinToOwnGroups(Hops hops, Syntax below) {
+    static Syntax joinToOwnGroups(HopGrammar hops, Syntax below) {
         var key = hops.end();
         return Syntax.of(
                 "WITH s AS (SELECT * FROM $ t) SELECT $ FROM s t $ (SELECT $, count(*) AS n, max(amount) AS most FROM s GROUP BY ALL) g ON $$",
@@ -59,15 +59,15 @@ final class GroupLayers {
                 optional(" AND g.n " + hops.dice().pick("<= 3", "< 9", ">= 2")));
     }
 
-    static Syntax windowByAccount(Hops hops, Syntax below) {
+    static Syntax windowByAccount(HopGrammar hops, Syntax below) {
         return windowed(hops, below, accountKeys(hops));
     }
 
-    static Syntax windowByOtherKey(Hops hops, Syntax below) {
+    static Syntax windowByOtherKey(HopGrammar hops, Syntax below) {
         return windowed(hops, below, hops.dice().chance(0.15) ? List.of() : otherKeys(hops));
     }
 
-    private static List<String> accountKeys(Hops hops) {
+    private static List<String> accountKeys(HopGrammar hops) {
         var account = hops.account("t." + hops.end());
         var pair = Stream.concat(hops.account("t.src").stream(), hops.account("t.dst").stream())
                 .toList();
@@ -83,7 +83,7 @@ final class GroupLayers {
     }
 
     /** A part of a composite key is another key, too. */
-    private static List<String> otherKeys(Hops hops) {
+    private static List<String> otherKeys(HopGrammar hops) {
         return hops.dice()
                 .pick(
                         List.of("t.id"),
@@ -98,7 +98,7 @@ final class GroupLayers {
         return Stream.concat(keys.stream(), Stream.of(more)).toList();
     }
 
-    private static Syntax grouped(Hops hops, Syntax below, List<String> keys, String grouping) {
+    private static Syntax grouped(HopGrammar hops, Syntax below, List<String> keys, String grouping) {
         var dice = hops.dice();
         var aggregates = new HashMap<String, String>();
         for (String column : Payments.COLUMNS) {
@@ -125,7 +125,7 @@ final class GroupLayers {
     }
 
     /** The window's value takes a column's place, where a bound may meet it, or is tested at once. */
-    private static Syntax windowed(Hops hops, Syntax below, List<String> keys) {
+    private static Syntax windowed(HopGrammar hops, Syntax below, List<String> keys) {
         var partition = keys.isEmpty() ? "" : "PARTITION BY " + String.join(", ", keys);
         var whole = " OVER (" + partition + ")";
         var byTime = " OVER (" + partition + " ORDER BY t.sent" + hops.dice().pick("", " DESC");

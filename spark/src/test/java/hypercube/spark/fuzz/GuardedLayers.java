@@ -7,7 +7,7 @@ package hypercube.spark.fuzz;
 final class GuardedLayers {
     private GuardedLayers() {}
 
-    static Syntax byFilter(Hops hops, Syntax below) {
+    static Syntax byFilter(HopGrammar hops, Syntax below) {
         boolean casts = hops.dice().chance(0.5);
         var value = casts ? number("t.code") : remainder("t.tag");
         var columns = hops.oneOf(
@@ -15,7 +15,7 @@ final class GuardedLayers {
         return Syntax.of("SELECT $ FROM $ t WHERE $", columns, below, casts ? "t.code NOT LIKE 'n%'" : "t.tag <> 0");
     }
 
-    static Syntax byJoin(Hops hops, Syntax below) {
+    static Syntax byJoin(HopGrammar hops, Syntax below) {
         var isKnown = "t.id >= 0 AND t.src = t.src AND t.src_bank = t.src_bank";
         var sameRow = hops.same("u.src", "t.src") + " AND u.id = t.id";
         var guard = hops.dice()
@@ -30,7 +30,7 @@ final class GuardedLayers {
     }
 
     /** Only accounts with several rows are taken, so the divisor is zero only for a part of a group. */
-    static Syntax byGroup(Hops hops, Syntax below) {
+    static Syntax byGroup(HopGrammar hops, Syntax below) {
         var key = "t." + hops.end();
         var several = "FROM s t WHERE %s IN (SELECT %<s FROM s t GROUP BY %<s HAVING count(*) > 1)".formatted(key);
         if (hops.dice().chance(0.5)) {
@@ -49,7 +49,7 @@ final class GuardedLayers {
     }
 
     /** Spark would test a value that may be NULL below its guard, and fail by itself. */
-    private static Syntax plus(Hops hops, Syntax value) {
+    private static Syntax plus(HopGrammar hops, Syntax value) {
         return hops.columns("net", Syntax.of("coalesce(t.net + $, 0)", value));
     }
 

@@ -4,12 +4,12 @@ package hypercube.spark.fuzz;
 final class HopBounds {
     private HopBounds() {}
 
-    static String any(Hops hops, String hop, String before) {
+    static String any(HopGrammar hops, String hop, String before) {
         return hops.dice().chance(0.5) ? time(hops, hop, before, before) : amount(hops, hop, before);
     }
 
     /** @param first the path's first hop, {@code f} */
-    static String time(Hops hops, String hop, String before, String first) {
+    static String time(HopGrammar hops, String hop, String before, String first) {
         var template = hops.dice()
                 .pick(
                         "h.sent ≥ p.sent",
@@ -33,7 +33,7 @@ final class HopBounds {
         return spell(hops, template.replace("GAP", hops.timeGap()), hop, before).replaceAll("\\bf\\.", first + ".");
     }
 
-    static String amount(Hops hops, String hop, String before) {
+    static String amount(HopGrammar hops, String hop, String before) {
         var template = hops.dice()
                 .pick(
                         "h.amount ≤ p.amount",
@@ -59,7 +59,7 @@ final class HopBounds {
     }
 
     /** Each of ≤ and ≥ becomes strict or not. */
-    private static String spell(Hops hops, String template, String hop, String before) {
+    private static String spell(HopGrammar hops, String template, String hop, String before) {
         return template.replace("≤", hops.dice().pick("<", "<=", "<="))
                 .replace("≥", hops.dice().pick(">", ">=", ">="))
                 .replaceAll("\\bh\\.", hop + ".")

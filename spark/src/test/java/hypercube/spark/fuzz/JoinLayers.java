@@ -13,7 +13,7 @@ final class JoinLayers {
      * @param test one more condition on it, which may read the left row too
      */
     private record Partner(Syntax relation, String key, String test) {
-        static Partner draw(Hops hops) {
+        static Partner draw(HopGrammar hops) {
             if (hops.dice().chance(0.55)) {
                 var test = hops.dice()
                         .pick("u.tag < " + hops.dice().between(3, 8), "u.tag > 2", "u.tag <> t.tag", "u.tag <= t.tag");
@@ -23,28 +23,28 @@ final class JoinLayers {
             return new Partner(hops.beside(), "u." + hops.end(), test);
         }
 
-        Syntax on(Hops hops) {
+        Syntax on(HopGrammar hops) {
             return Syntax.of("$$", hops.same(key, "t." + hops.end()), optional(" AND " + test));
         }
     }
 
-    static Syntax innerLookup(Hops hops, Syntax below) {
+    static Syntax innerLookup(HopGrammar hops, Syntax below) {
         return lookup(hops, below, "JOIN", "r.tag = t.tag");
     }
 
-    static Syntax leftLookup(Hops hops, Syntax below) {
+    static Syntax leftLookup(HopGrammar hops, Syntax below) {
         var on = hops.dice()
                 .pick("r.tag = t.tag AND r.factor < 3", "r.tag = t.tag AND t.sent >= r.opens", "r.tag = t.tag + 1");
         return lookup(hops, below, "LEFT JOIN", on);
     }
 
-    static Syntax rangeLookup(Hops hops, Syntax below) {
+    static Syntax rangeLookup(HopGrammar hops, Syntax below) {
         var range = "t.sent BETWEEN r.opens AND coalesce(r.closes, " + hops.time() + ")";
         var on = hops.dice().pick("r.tag = t.tag AND ", "r.tag = t.tag AND ", "r.tag < 2 AND ") + range;
         return lookup(hops, below, hops.dice().pick("JOIN", "JOIN", "LEFT JOIN"), on);
     }
 
-    private static Syntax lookup(Hops hops, Syntax below, String join, String on) {
+    private static Syntax lookup(HopGrammar hops, Syntax below, String join, String on) {
         var columns = hops.oneOf(
                 () -> hops.columns(),
                 () -> hops.columns(
@@ -56,20 +56,20 @@ final class JoinLayers {
         return Syntax.of("SELECT $ FROM $ t $ rates r ON $$", columns, below, join, on, optional(test));
     }
 
-    static Syntax joinByKey(Hops hops, Syntax below) {
+    static Syntax joinByKey(HopGrammar hops, Syntax below) {
         return byKey(hops, below, "JOIN");
     }
 
-    static Syntax outerJoinByKey(Hops hops, Syntax below) {
+    static Syntax outerJoinByKey(HopGrammar hops, Syntax below) {
         return byKey(hops, below, hops.dice().pick("LEFT JOIN", "LEFT JOIN", "RIGHT JOIN"));
     }
 
-    static Syntax fullJoin(Hops hops, Syntax below) {
+    static Syntax fullJoin(HopGrammar hops, Syntax below) {
         return byKey(hops, below, "FULL JOIN");
     }
 
     /** A hop's key may come from the partner. */
-    private static Syntax byKey(Hops hops, Syntax below, String join) {
+    private static Syntax byKey(HopGrammar hops, Syntax below, String join) {
         var partner = Partner.draw(hops);
         var end = hops.end();
         var other = partner.key.equals("u.account") ? hops.dice().pick("u.owner", "u.account") : "u." + hops.end();
@@ -81,29 +81,29 @@ final class JoinLayers {
         return Syntax.of("SELECT $ FROM $ t $ $ u ON $", columns, below, join, partner.relation, partner.on(hops));
     }
 
-    static Syntax exists(Hops hops, Syntax below) {
+    static Syntax exists(HopGrammar hops, Syntax below) {
         return where(below, existence(hops, ""));
     }
 
-    static Syntax notExists(Hops hops, Syntax below) {
+    static Syntax notExists(HopGrammar hops, Syntax below) {
         return where(below, existence(hops, "NOT "));
     }
 
-    static Syntax in(Hops hops, Syntax below) {
+    static Syntax in(HopGrammar hops, Syntax below) {
         return where(below, membership(hops, ""));
     }
 
-    static Syntax notIn(Hops hops, Syntax below) {
+    static Syntax notIn(HopGrammar hops, Syntax below) {
         return where(below, membership(hops, "NOT "));
     }
 
-    static Syntax subqueryUnderOr(Hops hops, Syntax below) {
+    static Syntax subqueryUnderOr(HopGrammar hops, Syntax below) {
         var negation = hops.dice().pick("", "NOT ");
         var test = hops.dice().chance(0.6) ? existence(hops, negation) : membership(hops, negation);
         return where(below, Syntax.of("$ OR $", hops.filter("t"), test));
     }
 
-    static Syntax leftJoinIsNull(Hops hops, Syntax below) {
+    static Syntax leftJoinIsNull(HopGrammar hops, Syntax below) {
         var partner = Partner.draw(hops);
         return Syntax.of(
                 "SELECT t.* FROM $ t LEFT JOIN $ u ON $ WHERE $ IS NULL$",
@@ -114,7 +114,7 @@ final class JoinLayers {
                 hops.dice().chance(0.25) ? optional(" OR u.tag > t.tag") : "");
     }
 
-    static Syntax scalarSubquery(Hops hops, Syntax below) {
+    static Syntax scalarSubquery(HopGrammar hops, Syntax below) {
         var ofAccount = Syntax.of("FROM $ u WHERE $", hops.beside(), sameStrictly(hops));
         return hops.oneOf(
                 () -> where(
@@ -127,17 +127,17 @@ final class JoinLayers {
                         "SELECT $ FROM $ t", hops.columns("tag", Syntax.of("(SELECT count(*) $)", ofAccount)), below));
     }
 
-    private static String sameStrictly(Hops hops) {
+    private static String sameStrictly(HopGrammar hops) {
         return hops.same("u." + hops.end(), "t." + hops.end()).replace("IS NOT DISTINCT FROM", "=");
     }
 
-    private static Syntax existence(Hops hops, String negation) {
+    private static Syntax existence(HopGrammar hops, String negation) {
         var partner = Partner.draw(hops);
         return Syntax.of("$EXISTS (SELECT 1 FROM $ u WHERE $)", negation, partner.relation, partner.on(hops));
     }
 
     /** A NULL on the right empties NOT IN, so most have none. */
-    private static Syntax membership(Hops hops, String negation) {
+    private static Syntax membership(HopGrammar hops, String negation) {
         var partner = Partner.draw(hops);
         return Syntax.of(
                 "t.$ $IN (SELECT $ FROM $ u WHERE u.tag $ $$)",

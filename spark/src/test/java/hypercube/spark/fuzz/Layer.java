@@ -40,13 +40,13 @@ enum Layer {
     GUARDED_BY_JOIN(GuardedLayers::byJoin),
     GUARDED_BY_GROUP(GuardedLayers::byGroup);
 
-    private final BiFunction<Hops, Syntax, Syntax> select;
+    private final BiFunction<HopGrammar, Syntax, Syntax> select;
 
-    Layer(BiFunction<Hops, Syntax, Syntax> select) {
+    Layer(BiFunction<HopGrammar, Syntax, Syntax> select) {
         this.select = select;
     }
 
-    Syntax over(Hops hops, Syntax below) {
+    Syntax over(HopGrammar hops, Syntax below) {
         return Syntax.subquery("/* " + this + " */ $", select.apply(hops, below));
     }
 }

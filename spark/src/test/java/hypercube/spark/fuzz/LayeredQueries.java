@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
- * Draws a batch of the queries that analysts write: each looks for a pattern among {@linkplain Hops layered hops}, and
+ * Draws a batch of the queries that analysts write: each looks for a pattern among {@linkplain HopGrammar layered hops}, and
  * reports on it. Queries of one batch share some of their hops, and some differ only in their constants.
  */
 final class LayeredQueries {
@@ -27,14 +27,14 @@ final class LayeredQueries {
 
     private final Dice dice;
     private final Predicate<Syntax> worthwhile;
-    private final Hops hops;
+    private final HopGrammar hops;
     private final List<Syntax> sharedHops = new ArrayList<>();
 
     /** @param worthwhile whether a relation has some rows, and not too many */
     LayeredQueries(Dice dice, Database database, Predicate<Syntax> worthwhile) {
         this.dice = dice;
         this.worthwhile = worthwhile;
-        this.hops = new Hops(dice, database, worthwhile, dice.chance(0.3));
+        this.hops = new HopGrammar(dice, database, worthwhile, dice.chance(0.3));
     }
 
     /** The names of the layers and the shape in a query. */

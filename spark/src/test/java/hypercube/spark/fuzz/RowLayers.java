@@ -6,11 +6,11 @@ import static hypercube.spark.fuzz.Syntax.optional;
 final class RowLayers {
     private RowLayers() {}
 
-    static Syntax filter(Hops hops, Syntax below) {
+    static Syntax filter(HopGrammar hops, Syntax below) {
         return Syntax.of("SELECT * FROM $ t WHERE $", below, hops.filter("t"));
     }
 
-    static Syntax computedMeasure(Hops hops, Syntax below) {
+    static Syntax computedMeasure(HopGrammar hops, Syntax below) {
         var columns = hops.oneOf(
                 () -> hops.columns("amount", "t.amount + t.tag", "net", "t.net + " + hops.amountGap()),
                 () -> hops.columns("amount", "t.amount * 2", "net", "2 * t.net"),
@@ -23,7 +23,7 @@ final class RowLayers {
         return Syntax.of("SELECT $ FROM $ t", columns, below);
     }
 
-    static Syntax computedKey(Hops hops, Syntax below) {
+    static Syntax computedKey(HopGrammar hops, Syntax below) {
         var end = hops.end();
         var columns = hops.dice().chance(0.3)
                 ? hops.columns("src", "t.dst", "src_bank", "t.dst_bank", "dst", "t.src", "dst_bank", "t.src_bank")
@@ -31,13 +31,13 @@ final class RowLayers {
         return Syntax.of("SELECT $ FROM $ t", columns, below);
     }
 
-    static Syntax distinct(Hops hops, Syntax below) {
+    static Syntax distinct(HopGrammar hops, Syntax below) {
         var columns =
                 hops.dice().chance(0.5) ? hops.columns() : hops.columns("id", "1", "tag", "t.tag % 2", "code", "'1'");
         return Syntax.of("SELECT DISTINCT $ FROM $ t", columns, below);
     }
 
-    static Syntax explode(Hops hops, Syntax below) {
+    static Syntax explode(HopGrammar hops, Syntax below) {
         var list = hops.dice().pick("dst", "amount").equals("dst")
                 ? new String[] {"dst", "t.src, t.dst"}
                 : new String[] {"amount", "t.amount, t.amount + 4"};
@@ -46,7 +46,7 @@ final class RowLayers {
     }
 
     /** Rows that tie are equal, so one answer is right. */
-    static Syntax limit(Hops hops, Syntax below) {
+    static Syntax limit(HopGrammar hops, Syntax below) {
         return Syntax.of(
                 "SELECT * FROM $ t ORDER BY $, $ LIMIT $$",
                 below,
@@ -56,13 +56,13 @@ final class RowLayers {
                 hops.dice().chance(0.2) ? optional(" OFFSET 9") : "");
     }
 
-    static Syntax unionOfTables(Hops hops, Syntax below) {
+    static Syntax unionOfTables(HopGrammar hops, Syntax below) {
         var third = hops.dice().chance(0.2) ? optional(" UNION ALL SELECT * FROM $ t", hops.table()) : Syntax.NOTHING;
         var other = hops.dice().chance(0.5) ? Syntax.table("payouts") : hops.beside();
         return Syntax.of("$$", union(hops, below, Syntax.of("SELECT * FROM $ t", other)), third);
     }
 
-    static Syntax unionWithConstants(Hops hops, Syntax below) {
+    static Syntax unionWithConstants(HopGrammar hops, Syntax below) {
         if (hops.dice().chance(0.6)) {
             var columns = hops.oneOf(
                     () -> hops.columns(hops.end(), hops.key()),
@@ -97,20 +97,20 @@ final class RowLayers {
         return union(hops, below, Syntax.of("SELECT $", row));
     }
 
-    static Syntax unionWithComputedKey(Hops hops, Syntax below) {
+    static Syntax unionWithComputedKey(HopGrammar hops, Syntax below) {
         return union(
                 hops,
                 below,
                 hops.dice().chance(0.7) ? computedKey(hops, hops.table()) : computedMeasure(hops, hops.table()));
     }
 
-    static Syntax unionWithUnreadable(Hops hops, Syntax below) {
+    static Syntax unionWithUnreadable(HopGrammar hops, Syntax below) {
         var other = hops.dice().chance(0.6) ? Syntax.table("archive") : Layer.LIMIT.over(hops, hops.table());
         return union(hops, below, Syntax.of("SELECT * FROM $ t", other));
     }
 
     /** The other side reads the same rows, or they would have nothing in common. */
-    static Syntax setOperation(Hops hops, Syntax below) {
+    static Syntax setOperation(HopGrammar hops, Syntax below) {
         return Syntax.of(
                 "WITH s AS (SELECT * FROM $ t) SELECT * FROM s $ SELECT * FROM s t WHERE $",
                 below,
@@ -118,7 +118,7 @@ final class RowLayers {
                 hops.filter("t"));
     }
 
-    private static Syntax union(Hops hops, Syntax below, Syntax branch) {
+    private static Syntax union(HopGrammar hops, Syntax below, Syntax branch) {
         var own = Syntax.of("SELECT * FROM $ t", below);
         return hops.dice().chance(0.7)
                 ? Syntax.of("$ UNION ALL $", own, branch)

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * @param worthwhile whether a relation has some rows, and not too many
  * @param isComposite whether an account is known by its key and its bank together
  */
-record Hops(Dice dice, Database database, Predicate<Syntax> worthwhile, boolean isComposite) {
+record HopGrammar(Dice dice, Database database, Predicate<Syntax> worthwhile, boolean isComposite) {
     private static final int TRIES = 6;
 
     Syntax table() {
