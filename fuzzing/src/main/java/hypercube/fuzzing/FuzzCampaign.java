@@ -39,8 +39,9 @@ public record FuzzCampaign(Class<?> target, Path corpus, int usualInputs, int he
                 "-rss_limit_mb=0", // It would count the memory of the parent process; -Xmx bounds the heap.
                 "-seed=" + Integer.getInteger("seed", 1),
                 "-runs=" + inputs));
-        command.addAll(List.of(flags));
+        // Jazzer writes to the first folder that it is given, and the flags may name another among the sources.
         command.add(corpus.toString());
+        command.addAll(List.of(flags));
         Process jazzer = new ProcessBuilder(command)
                 .directory(log.getParent().toFile())
                 .redirectErrorStream(true)
