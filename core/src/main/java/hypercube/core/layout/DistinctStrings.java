@@ -11,10 +11,10 @@ final class DistinctStrings {
 
     private final byte[] heap;
 
-    /** The upper half of a string's hash, and below that its number plus one. */
-    private long[] slots = new long[256];
+    /** By slot, a string's hash, and then its length and its number plus one. */
+    private long[] slots = new long[512];
 
-    private long[] locations = new long[slots.length / 2];
+    private long[] locations = new long[slots.length / 4];
     private int count;
     private long bytes;
 
@@ -45,17 +45,21 @@ final class DistinctStrings {
     }
 
     private int numberOf(long location, long hash) {
-        int slot = WordHash.range(hash, slots.length);
-        for (int probes = 0; slots[slot] != 0 && probes < MOST_PROBES; probes++) {
-            int number = (int) slots[slot] - 1;
-            if ((slots[slot] ^ hash) >>> Integer.SIZE == 0 && areEqual(locations[number], location)) {
+        int length = (int) location;
+        int at = firstSlot(hash);
+        for (int probes = 0; slots[at + 1] != 0 && probes < MOST_PROBES; probes++) {
+            int number = (int) slots[at + 1] - 1;
+            if (slots[at] == hash
+                    && slots[at + 1] >>> Integer.SIZE == length
+                    && (length <= Long.BYTES || areEqual(locations[number], location))) {
                 return number;
             }
-            slot = slot + 1 & slots.length - 1;
+            at = at + 2 & slots.length - 1;
         }
         locations[count++] = location;
-        bytes += (int) location;
-        slots[slot] = hash >>> Integer.SIZE << Integer.SIZE | count;
+        bytes += length;
+        slots[at] = hash;
+        slots[at + 1] = (long) length << Integer.SIZE | count;
         if (count == locations.length) {
             grow();
         }
@@ -65,32 +69,45 @@ final class DistinctStrings {
     private void grow() {
         long[] before = slots;
         slots = new long[2 * before.length];
-        locations = Arrays.copyOf(locations, slots.length / 2);
-        for (long entry : before) {
-            if (entry != 0) {
-                int slot = WordHash.range(entry, slots.length);
-                for (int probes = 0; slots[slot] != 0 && probes < MOST_PROBES; probes++) {
-                    slot = slot + 1 & slots.length - 1;
+        locations = Arrays.copyOf(locations, slots.length / 4);
+        for (int old = 0; old < before.length; old += 2) {
+            if (before[old + 1] != 0) {
+                int at = firstSlot(before[old]);
+                for (int probes = 0; slots[at + 1] != 0 && probes < MOST_PROBES; probes++) {
+                    at = at + 2 & slots.length - 1;
                 }
-                slots[slot] = entry;
+                System.arraycopy(before, old, slots, at, 2);
             }
         }
     }
 
+    private int firstSlot(long hash) {
+        return 2 * WordHash.range(hash, slots.length / 2);
+    }
+
+    /** One to one among the strings of any one length up to eight bytes. */
     private long hash(long location) {
         long hash = (int) location;
         for (int done = 0; done < (int) location; done += Long.BYTES) {
-            hash = Long.rotateLeft((hash ^ wordAt(location, done)) * 0x9E3779B97F4A7C15L, 29);
+            hash = WordHash.index(hash ^ wordAt(location, done));
         }
-        return WordHash.index(hash);
+        return hash;
     }
 
+    /** For strings of the same length, which is more than a word. */
     private boolean areEqual(long one, long other) {
-        long difference = (int) one ^ (int) other;
-        for (int done = 0; done < (int) one && difference == 0; done += Long.BYTES) {
-            difference = wordAt(one, done) ^ wordAt(other, done);
+        int first = (int) (one >>> Integer.SIZE);
+        int second = (int) (other >>> Integer.SIZE);
+        int last = (int) one - Long.BYTES;
+        long difference = word(first + last) ^ word(second + last);
+        for (int done = 0; done < last; done += Long.BYTES) {
+            difference |= word(first + done) ^ word(second + done);
         }
         return difference == 0;
+    }
+
+    private long word(int at) {
+        return (long) StoredBytes.WORD.get(heap, at);
     }
 
     /** Up to eight of a string's bytes, after the first {@code skipped}. */
@@ -98,7 +115,7 @@ final class DistinctStrings {
         int at = (int) (location >>> Integer.SIZE) + skipped;
         int length = Math.min(Long.BYTES, (int) location - skipped);
         if (at <= heap.length - Long.BYTES) {
-            return (long) StoredBytes.WORD.get(heap, at) & -1L >>> Long.SIZE - length * Byte.SIZE;
+            return word(at) & -1L >>> Long.SIZE - length * Byte.SIZE;
         }
         long word = 0;
         for (int i = 0; i < length; i++) {

@@ -16,6 +16,8 @@ public final class TileBlockWriter {
     static final int HAS_NULLS = 1;
     static final int HAS_HEAP = 2;
 
+    private static final int SHORT_BYTES = 3 * Long.BYTES;
+
     private byte[] out = new byte[1024];
     private long[] words = new long[0];
     private int length;
@@ -72,14 +74,31 @@ public final class TileBlockWriter {
             words[i] = source[picks[from + i]] & kept;
         }
         pack(count);
-        int start = length;
-        for (int i = 0; i < count && column.heap() != null; i++) {
-            int row = picks[from + i];
-            reserve(column.length(row));
-            System.arraycopy(column.heap(), column.offset(row), out, length, column.length(row));
-            length += column.length(row);
+        return column.heap() == null ? 0 : writeBytes(column, picks, from, count);
+    }
+
+    /** Copies a short value as whole words, which is much quicker. What it copies beyond the value is overwritten. */
+    private int writeBytes(WordColumn column, int[] picks, int from, int count) {
+        long total = 0;
+        for (int i = 0; i < count; i++) {
+            total += words[i];
         }
-        return length - start;
+        reserve(Math.toIntExact(total + SHORT_BYTES));
+        byte[] heap = column.heap();
+        byte[] to = out;
+        int at = length;
+        for (int i = 0; i < count; at += (int) words[i++]) {
+            int offset = column.offset(picks[from + i]);
+            if (words[i] <= SHORT_BYTES && offset <= heap.length - SHORT_BYTES) {
+                for (int done = 0; done < SHORT_BYTES; done += Long.BYTES) {
+                    WORD.set(to, at + done, (long) WORD.get(heap, offset + done));
+                }
+            } else {
+                System.arraycopy(heap, offset, to, at, (int) words[i]);
+            }
+        }
+        length = at;
+        return (int) total;
     }
 
     private void pack(int count) {

@@ -46,14 +46,14 @@ final class ColumnPacker(types: Seq[DataType], capacity: Int) {
       val vector = batch.column(column)
       val builder = builders(column)
       if (size + count > capacity) builder.reserve(math.max(size + count, chunkRows))
-      types(column) match {
-        case LongType | TimestampType | TimestampNTZType if !vector.hasNull =>
-          ColumnPacker.addLongs(vector, count, builder)
-        case IntegerType | DateType if !vector.hasNull => ColumnPacker.addInts(vector, count, builder)
-        case decimal: DecimalType
-            if WordTypes.areExact(decimal) && !vector.hasNull && vector.isInstanceOf[WritableColumnVector] =>
+      (types(column), vector) match {
+        case (LongType | TimestampType | TimestampNTZType, _) => ColumnPacker.addLongs(vector, count, builder)
+        case (IntegerType | DateType, _) => ColumnPacker.addInts(vector, count, builder)
+        case (decimal: DecimalType, _: WritableColumnVector) if WordTypes.areExact(decimal) =>
           if (decimal.precision > Decimal.MAX_INT_DIGITS) ColumnPacker.addLongs(vector, count, builder)
           else ColumnPacker.addInts(vector, count, builder)
+        case (_: StringType | BinaryType, writable: WritableColumnVector) =>
+          ColumnPacker.addStrings(writable, count, builder)
         case _ =>
           for (row <- 0 until count) {
             if (vector.isNullAt(row)) builder.addNull() else appenders(column).append(batch.getRow(row), builder)
@@ -75,6 +75,8 @@ object ColumnPacker {
 
   /** Likewise just under two, with room for the last row. */
   private val ChunkHeapBytes = (2 << 20) - (64 << 10)
+
+  private val RememberedEntries = 256
 
   private trait Appender {
     def append(row: InternalRow, to: WordColumnBuilder): Unit
@@ -121,17 +123,34 @@ object ColumnPacker {
   private def addBytes(bytes: Array[Byte], to: WordColumnBuilder): Unit = to.add(bytes, 0, bytes.length)
 
   private def addLongs(vector: ColumnVector, count: Int, to: WordColumnBuilder): Unit = {
+    val hasNull = vector.hasNull
     var row = 0
     while (row < count) {
-      to.add(vector.getLong(row))
+      if (hasNull && vector.isNullAt(row)) to.addNull() else to.add(vector.getLong(row))
       row += 1
     }
   }
 
   private def addInts(vector: ColumnVector, count: Int, to: WordColumnBuilder): Unit = {
+    val hasNull = vector.hasNull
     var row = 0
     while (row < count) {
-      to.add(vector.getInt(row).toLong)
+      if (hasNull && vector.isNullAt(row)) to.addNull() else to.add(vector.getInt(row).toLong)
+      row += 1
+    }
+  }
+
+  /** It makes no `UTF8String`, whose constructor costs a memory fence, and decodes a small dictionary's entries once. */
+  private def addStrings(vector: WritableColumnVector, count: Int, to: WordColumnBuilder): Unit = {
+    val decoded = new Array[Array[Byte]](RememberedEntries)
+    var row = 0
+    while (row < count) {
+      if (vector.isNullAt(row)) to.addNull()
+      else {
+        val entry = if (vector.hasDictionary) vector.getDictionaryIds.getDictId(row) else RememberedEntries
+        if (entry < RememberedEntries && decoded(entry) == null) decoded(entry) = vector.getBinary(row)
+        addBytes(if (entry < RememberedEntries) decoded(entry) else vector.getBinary(row), to)
+      }
       row += 1
     }
   }
