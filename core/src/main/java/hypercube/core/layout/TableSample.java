@@ -1,73 +1,93 @@
 package hypercube.core.layout;
 
 import hypercube.core.tile.ColumnarRows;
-import hypercube.core.tile.WordColumn;
 import java.io.Serializable;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
-/**
- * What a few rows say of a table before it is laid out: how much memory it will take, and which keys are heavy.
- *
- * @param packedBytes what the rows take in one copy
- * @param unpackedBytes by column, what they take while a shard is built or a cell joins them
- * @param frequentKeys how many of the rows have each frequent key, in the copy where it has most
- */
-public record TableSample(long rows, long packedBytes, long[] unpackedBytes, Map<Long, Long> frequentKeys)
-        implements Serializable {
-    private static final int TWIN_INDEX_BYTES = 2 * Integer.BYTES;
+/** What a few chunks say of a table before it is laid out: how much space it will take, and which keys are heavy. */
+public final class TableSample implements Serializable {
+    private static final long serialVersionUID = 1;
 
-    /** A key and its group's start, if there are a few rows to a key. */
-    private static final int GROUP_BYTES = 4;
+    /** For a row's number in its shard, or a slot's. */
+    private static final int ROW_BITS = 21;
 
-    /** A key that has less of a sample than this is not even counted. */
-    private static final double FREQUENT = 1e-4;
+    private final long rows;
+    private final List<ColumnSample> columns;
+
+    /** By copy. It is empty if there are no rows. */
+    private final List<KeySample> keys;
+
+    private TableSample(long rows, List<ColumnSample> columns, List<KeySample> keys) {
+        this.rows = rows;
+        this.columns = columns;
+        this.keys = keys;
+    }
+
+    public static TableSample none(int columns) {
+        return new TableSample(0, Collections.nCopies(columns, ColumnSample.NONE), List.of());
+    }
 
     /** @param keys by copy, each row's key */
     public static TableSample of(ColumnarRows rows, List<long[]> keys) {
-        var encoder = new ColumnEncoder(rows.size());
-        long packed = Arrays.stream(rows.columns())
-                .flatMap(column -> encoder.encode(column).arrays())
-                .mapToLong(StoredBytes::length)
-                .sum();
-        long[] unpacked =
-                Arrays.stream(rows.columns()).mapToLong(TableSample::bytesOf).toArray();
-        Map<Long, Long> frequent = new HashMap<>();
-        for (long[] ofCopy : keys) {
-            long[] sorted = ofCopy.clone();
-            Arrays.sort(sorted);
-            for (int from = 0, to = 1; from < sorted.length; to++) {
-                if (to == sorted.length || sorted[to] != sorted[from]) {
-                    if (to - from > Math.max(1, FREQUENT * sorted.length)) {
-                        frequent.merge(sorted[from], (long) to - from, Math::max);
-                    }
-                    from = to;
-                }
-            }
-        }
-        long indexes = (long) rows.size() * (GROUP_BYTES + (keys.size() > 1 ? TWIN_INDEX_BYTES : 0));
-        return new TableSample(rows.size(), packed + indexes, unpacked, frequent);
+        return new TableSample(
+                rows.size(),
+                Arrays.stream(rows.columns()).map(ColumnSample::of).toList(),
+                keys.stream().map(KeySample::of).toList());
     }
 
     public TableSample and(TableSample other) {
-        long[] unpacked = new long[unpackedBytes.length];
-        Arrays.setAll(unpacked, column -> unpackedBytes[column] + other.unpackedBytes[column]);
-        Map<Long, Long> frequent = new HashMap<>(frequentKeys);
-        other.frequentKeys.forEach((key, count) -> frequent.merge(key, count, Long::sum));
-        return new TableSample(rows + other.rows, packedBytes + other.packedBytes, unpacked, frequent);
+        if (rows == 0 || other.rows == 0) {
+            return rows == 0 ? other : this;
+        }
+        return new TableSample(
+                rows + other.rows,
+                IntStream.range(0, columns.size())
+                        .mapToObj(column -> columns.get(column).and(other.columns.get(column)))
+                        .toList(),
+                IntStream.range(0, keys.size())
+                        .mapToObj(copy -> keys.get(copy).and(other.keys.get(copy)))
+                        .toList());
     }
 
-    public double packedRowBytes() {
-        return packedBytes / Math.max(1.0, rows);
+    public long rows() {
+        return rows;
     }
 
-    public double unpackedRowBytes(int[] columns) {
-        return Arrays.stream(columns).mapToLong(column -> unpackedBytes[column]).sum() / Math.max(1.0, rows);
+    /** How many of the rows have each frequent key, in the copy where it has most. */
+    public Map<Long, Long> frequentKeys() {
+        Map<Long, Long> frequent = new HashMap<>();
+        keys.forEach(copy -> copy.frequent().forEach((key, count) -> frequent.merge(key, count, Math::max)));
+        return frequent;
     }
 
-    private static long bytesOf(WordColumn column) {
-        return (long) Long.BYTES * column.words().length + (column.heap() == null ? 0 : column.heap().length);
+    /**
+     * What one copy of the whole table will take, with both ends of its index of twins. It is meant to err on the high side.
+     *
+     * @param keyColumns those that the copy is grouped by, which are stored once for each group
+     */
+    public long packedBytes(long tableRows, int copy, int[] keyColumns) {
+        double groups = copy < keys.size() ? keys.get(copy).keysPerRow(rows, tableRows) : 1;
+        double bits = groups * (Long.SIZE + ROW_BITS) + RunIndex.BITS_PER_ROW + (copy == 0 ? 0 : 4 * ROW_BITS);
+        for (ColumnSample column : columns) {
+            bits += column.packedBits(rows);
+        }
+        for (int column : IntStream.of(keyColumns).distinct().toArray()) {
+            double own = columns.get(column).packedBits(rows);
+            bits -= Math.max(0, own - RunIndex.BITS_PER_ROW - groups * (own + ROW_BITS));
+        }
+        return (long) (bits / Byte.SIZE * tableRows);
+    }
+
+    /** What a row takes while its shard is built or a cell joins it. */
+    public double unpackedRowBytes(int[] wanted) {
+        long bytes = IntStream.of(wanted)
+                .mapToLong(column -> columns.get(column).unpackedBytes())
+                .sum();
+        return bytes / Math.max(1.0, rows);
     }
 }

@@ -3,6 +3,7 @@ package hypercube.core.reduce;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import hypercube.core.exchange.PriorityThreadPool;
+import hypercube.core.layout.KeyedShard;
 import hypercube.core.layout.LayoutBuilder;
 import hypercube.core.layout.LayoutStorage;
 import hypercube.core.layout.LocalLayout;
@@ -80,6 +81,10 @@ final class InMemoryMembers implements AutoCloseable {
                         .reduce(TableSummary::and)
                         .orElseThrow())
                 .toList();
+    }
+
+    KeyedShard firstShard() {
+        return parts.get(0).shard(0, 0, 0);
     }
 
     Running reduce(ReductionPlan plan) {

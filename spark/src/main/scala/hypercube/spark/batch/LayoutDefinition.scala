@@ -39,7 +39,9 @@ private final case class TableCopies(
 private final case class LaidOutTable(copies: TableCopies, scan: RDD[ColumnarRows], sample: TableSample) {
   def rows: Long = copies.table.rows
 
-  def bytes: Long = (sample.packedRowBytes * rows * copies.keys.size).toLong
+  def bytes: Long = copies.keys.zipWithIndex.map { case (key, copy) =>
+    sample.packedBytes(rows, copy, key.columns.flatMap(column => copies.columnOf(column._1)).toArray)
+  }.sum
 }
 
 /**

@@ -63,7 +63,7 @@ private object LayoutDesigner {
         scan,
         sampler(own.keys.map(_.word(own.columnOf(_).get))),
         splits.filter(_ < scan.getNumPartitions))
-      val none = new TableSample(0, 0, new Array(own.columns.size), java.util.Map.of())
+      val none = TableSample.none(own.columns.size)
       LaidOutTable(own, scan, samples.flatten.foldLeft(none)(_.and(_)))
     }
     val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster)).max)
