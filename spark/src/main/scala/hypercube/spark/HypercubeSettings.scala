@@ -48,6 +48,10 @@ object HypercubeSettings {
     "layoutMemory",
     0,
     "The most bytes of an executor's heap that a layout may hold before it uses scratch files; 0 goes by its memory.")
+  private val LayoutScratch = setting(
+    "layoutScratch",
+    0,
+    "The bytes of each executor's scratch space that a layout is designed for; 0 takes a third of what is free.")
   private val CellMemory = setting(
     "cellMemory",
     0,
@@ -70,6 +74,7 @@ object HypercubeSettings {
       Share,
       Shards,
       LayoutMemory,
+      LayoutScratch,
       CellMemory,
       BlockRows,
       Slices,
@@ -85,6 +90,7 @@ object HypercubeSettings {
     Share.isOn(conf),
     Shards.count(conf, MaxWorkers).map(_.toInt),
     LayoutMemory.count(conf, Long.MaxValue),
+    LayoutScratch.count(conf, Long.MaxValue),
     CellMemory.count(conf, Long.MaxValue),
     BlockRows.count(conf, TileBlockHeader.MAX_ROWS.toLong).fold(BlockRows.defaultValue.toInt)(_.toInt),
     Slices.count(conf, 256).map(_.toInt)

@@ -105,6 +105,7 @@ class CrowdedLayoutsTest {
         var key = KEYS.get(random.nextInt(KEYS.size()));
         var hop = key + " = " + key;
         long limit = 1 + random.nextLong(table.size);
+        spark.conf().set("spark.hypercube.layoutMemory", limit % 2 * 1000);
         var sql =
                 "SELECT count(*), sum(a.src) FROM t a JOIN t b ON %s JOIN t c ON %s AND %s WHERE a.src < %d AND length(b.memo) > 0"
                         .formatted(

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import hypercube.spark.fuzz.Snapshots;
 import java.io.IOException;
+import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -130,6 +132,24 @@ class FullDiskTest {
         try (var watch = Hypercube.watch(spark, estimate -> fill())) {
             var failure = assertThrows(Exception.class, () -> joined.foreach((ForeachFunction<Row>) row -> {}));
             assertTrue(failure.getMessage().contains("No space left on device"), failure::toString);
+        }
+    }
+
+    /** Another program has the disk whenever the layout is built, though not when it is designed or the query runs. */
+    @Test
+    void aLayoutThatFindsTheDiskFullIsDoneWithout() throws Exception {
+        var spark = small.newSession();
+        spark.conf().set("spark.hypercube.layoutMemory", 1);
+        Runnable otherProgram = (Runnable & Serializable) () -> {
+            if (Thread.currentThread().getName().equals("hypercube-layout")) fill();
+            else disk.resolve(BALLAST).toFile().delete();
+        };
+        Snapshots.hold(Hops.rows(spark), 1, otherProgram).createOrReplaceTempView("hops");
+        var sql = "SELECT a.id " + Hops.RING;
+        try (var scope = Hypercube.scope(spark)) {
+            var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+            var plan = outcome.report().estimate().text();
+            assertTrue(plan.contains("No space left on device"), plan);
         }
     }
 

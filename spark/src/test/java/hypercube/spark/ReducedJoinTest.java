@@ -136,7 +136,21 @@ class ReducedJoinTest {
     }
 
     @Test
+    void aLayoutThatDoesNotFitDoesWithoutItsLeastUsedCopy() {
+        var sql = "SELECT count(*) FROM hops a JOIN hops b ON b.src = a.dst JOIN flags f ON f.account = a.src";
+        spark.conf().set("spark.hypercube.eager", true);
+        var whole = Outcome.inABatch(spark, sql);
+        Hops.defineIn(spark);
+        long bytes = whole.report().reduction().layout().orElseThrow().memoryBytes();
+        spark.conf().set("spark.hypercube.layoutMemory", 1);
+        spark.conf().set("spark.hypercube.layoutScratch", bytes / 3 * 9 / 10);
+        var trimmed = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        assertEquals(whole.report().layoutRows() - Hops.ROWS, trimmed.report().layoutRows());
+    }
+
+    @Test
     void aTableThatIsTooLargeForALayoutStillGetsItsAnswers() {
+        spark.conf().set("spark.hypercube.layoutScratch", 1L << 30);
         // The sample is of the first of the rows, whose memos suggest gigabytes.
         var rows =
                 spark.sql("SELECT id, if(id < 2, repeat(CAST(id AS STRING), 2000000), '') AS memo FROM range(100000)");

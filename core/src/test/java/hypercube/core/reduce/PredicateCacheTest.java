@@ -90,6 +90,7 @@ class PredicateCacheTest {
             }
         };
         return new RelationFilter(
-                new ReductionPlan.Relation(0, ROWS, ranges, List.of(predicate), ReductionPlan.Relation.ANY_COPY), new PredicateCache());
+                new ReductionPlan.Relation(0, ROWS, ranges, List.of(predicate), ReductionPlan.Relation.ANY_COPY),
+                new PredicateCache());
     }
 }

@@ -25,6 +25,13 @@ private final case class ClusterSize(executors: Int, cores: Int, executorBytes: 
   /** What they may take with their files. Rows that wait while a copy is built need the disks too, and so do rounds. */
   def layoutBytes: Long = heapBytes + scratchBytes / 3
 
+  /** What one layout may take under these settings. */
+  def layoutBytesUnder(conf: HypercubeConf): Long = {
+    def onAll(each: Option[Long]) = each.map(bytes => (bytes.toDouble * executors).toLong)
+    onAll(conf.layoutBytes).foldLeft(heapBytes)(_ min _) + onAll(conf.layoutScratchBytes).fold(scratchBytes / 3)(
+      _ min scratchBytes)
+  }
+
   /** Reductions work in the part of the heap that Spark leaves to its users, which is two thirds of what it manages. */
   def workingBytes: Long = heapBytes / 2
 }
@@ -51,12 +58,11 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
 
   /** One that serves these joins, though it may have yet to be built; or why there can be none. */
   def layoutFor(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf): Either[String, ClusterLayout] = {
-    val wanted = LayoutDesigner.copies(joins)
     designing.lockInterruptibly()
     try {
       val cluster = clusterSize
       capacity = cluster
-      val layout = findOrDesign(session, wanted, cluster, conf)
+      val layout = findOrDesign(session, joins, cluster, conf)
       layout.foreach(keep)
       layout
     } finally designing.unlock()
@@ -64,7 +70,7 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
 
   /** What [[layoutFor]] would give now. It gets no place in memory, and takes none from another. */
   def preview(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf): Either[String, ClusterLayout] =
-    findOrDesign(session, LayoutDesigner.copies(joins), clusterSize, conf)
+    findOrDesign(session, joins, clusterSize, conf)
 
   /**
    * Whether the layout has a place. Those that were wanted longest ago make room for it on the heap, but none that a
@@ -85,28 +91,17 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
     layouts.contains(wanted)
   }
 
-  private def findOrDesign(
-      session: SparkSession,
-      wanted: Seq[TableCopies],
-      cluster: ClusterSize,
-      conf: HypercubeConf) = {
+  private def findOrDesign(session: SparkSession, joins: Seq[ScanGraph], cluster: ClusterSize, conf: HypercubeConf) = {
+    val wanted = LayoutDesigner.copies(joins)
     val known = layouts.filter(_.isWorthAwaiting).find { layout =>
-      wanted.forall(copies => layout.definition.tables.exists(_.copies.serves(copies))) &&
+      wanted.forall(copies => layout.definition.wanted.exists(_.serves(copies))) &&
       conf.shards.forall(_ == layout.definition.spec.shards)
     }
-    known.toRight(()).left.flatMap(_ => design(session, wanted, cluster, conf))
-  }
-
-  private def design(session: SparkSession, wanted: Seq[TableCopies], cluster: ClusterSize, conf: HypercubeConf) =
-    if (wanted.isEmpty) Left("no two tables of the batch are joined on plain columns")
-    else {
-      val definition = LayoutDesigner.define(session, wanted, cluster, conf)
-      Either.cond(
-        definition.bytes <= cluster.layoutBytes,
-        new ClusterLayout(runtime, definition),
-        f"a layout of the batch's tables would take ${definition.bytes}%,d bytes, and ${cluster.layoutBytes}%,d can be spared"
-      )
+    known.toRight(()).left.flatMap { _ =>
+      if (wanted.isEmpty) Left("no two tables of the batch are joined on plain columns")
+      else LayoutDesigner.define(session, joins, wanted, cluster, conf).map(new ClusterLayout(runtime, _))
     }
+  }
 
   private def clusterSize: ClusterSize = {
     val memory = runtime.greetExecutors()

@@ -42,17 +42,23 @@ private final case class LaidOutTable(copies: TableCopies, scan: RDD[ColumnarRow
   def bytes: Long = copies.keys.zipWithIndex.map { case (key, copy) =>
     sample.packedBytes(rows, copy, key.columns.flatMap(column => copies.columnOf(column._1)).toArray)
   }.sum
+
+  /** Without the copy that is least used, which is the last. None if that is the only one. */
+  def withOneCopyLess: Option[LaidOutTable] =
+    Option.when(copies.keys.size > 1)(copy(copies = copies.copy(keys = copies.keys.init)))
 }
 
 /**
  * All that it takes to build a layout, as often as need be and on whichever executors there are.
  *
+ * @param wanted what it was designed for, which is more than it has if that did not fit
  * @param heapBytes the most of each executor's heap that it may hold
  * @param workingBytes what reductions may hold beside it
  */
 private final case class LayoutDefinition(
     spec: LayoutSpec,
     tables: Seq[LaidOutTable],
+    wanted: Seq[TableCopies],
     heapBytes: Long,
     workingBytes: Long,
     settings: SessionSettings) {

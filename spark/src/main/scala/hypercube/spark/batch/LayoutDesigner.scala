@@ -50,31 +50,50 @@ private object LayoutDesigner {
     }
   }
 
-  /** Samples the tables, by a Spark job. */
+  /**
+   * Samples the tables, by a Spark job. It leaves copies out until the rest fits, or says why nothing does.
+   *
+   * @param wanted the [[copies]] for these queries
+   */
   def define(
       session: SparkSession,
-      copies: Seq[TableCopies],
+      queries: Seq[ScanGraph],
+      wanted: Seq[TableCopies],
       cluster: ClusterSize,
-      conf: HypercubeConf): LayoutDefinition = {
-    val tables = copies.map { own =>
-      val scan = InputScans.rows(session, own.table.relation, own.columns.map(own.table.columns), None)
-      val splits = (0 until SampledSplits).map(_ * scan.getNumPartitions / SampledSplits).distinct
-      val samples = session.sparkContext.runJob(
-        scan,
-        sampler(own.keys.map(_.word(own.columnOf(_).get))),
-        splits.filter(_ < scan.getNumPartitions))
-      val none = TableSample.none(own.columns.size)
-      LaidOutTable(own, scan, samples.flatten.foldLeft(none)(_.and(_)))
+      conf: HypercubeConf): Either[String, LayoutDefinition] = {
+    val sampled = wanted.map(sample(session, _))
+    val spare = cluster.layoutBytesUnder(conf)
+    lazy val uses = queries.flatMap(keysOf).groupMapReduce(use => use.table -> use.key)(_ => 1)(_ + _)
+    val tables = Iterator.iterate(sampled)(withoutLeastUsedCopy(_, uses)).find(_.map(_.bytes).sum <= spare).get
+    Either.cond(
+      tables.nonEmpty, {
+        val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster)).max)
+        val specs = java.util.List.copyOf(tables.map(_.copies.spec).asJava)
+        val spec = new LayoutSpec(shards, specs, heavyKeys(tables, cluster, conf))
+        val heapBytes = conf.layoutBytes.getOrElse(Long.MaxValue)
+        LayoutDefinition(spec, tables, wanted, heapBytes, cluster.workingBytes, SessionSettings.of(session))
+      },
+      f"a layout of the batch's tables would take ${sampled.map(_.bytes).sum}%,d bytes, and $spare%,d can be spared"
+    )
+  }
+
+  private def sample(session: SparkSession, copies: TableCopies): LaidOutTable = {
+    val scan = InputScans.rows(session, copies.table.relation, copies.columns.map(copies.table.columns), None)
+    val splits = (0 until SampledSplits).map(_ * scan.getNumPartitions / SampledSplits).distinct
+    val samples = session.sparkContext.runJob(
+      scan,
+      sampler(copies.keys.map(_.word(copies.columnOf(_).get))),
+      splits.filter(_ < scan.getNumPartitions))
+    LaidOutTable(copies, scan, samples.flatten.foldLeft(TableSample.none(copies.columns.size))(_.and(_)))
+  }
+
+  /** It drops the one that frees most bytes for each query that joins on its key. */
+  private def withoutLeastUsedCopy(tables: Seq[LaidOutTable], uses: Map[(TableSnapshot, TableKey), Int]) = {
+    val loser = tables.maxBy { table =>
+      val freed = table.bytes - table.withOneCopyLess.fold(0L)(_.bytes)
+      freed.toDouble / uses.getOrElse(table.copies.table -> table.copies.keys.last, 1)
     }
-    val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster)).max)
-    val specs = copies.map(_.spec)
-    val spec = new LayoutSpec(shards, java.util.List.copyOf(specs.asJava), heavyKeys(tables, cluster, conf))
-    LayoutDefinition(
-      spec,
-      tables,
-      conf.layoutBytes.getOrElse(Long.MaxValue),
-      cluster.workingBytes,
-      SessionSettings.of(session))
+    tables.flatMap(table => if (table eq loser) table.withOneCopyLess else Some(table))
   }
 
   /** @param meetsAPeer whether the table on the other side is not much smaller */

@@ -19,7 +19,7 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   private[driver] val traffic = new Traffic
   private[driver] val procession = new Procession(scheduler)
   private[driver] val slowExecutors = new SlowExecutorTracker(scheduler)
-  private[driver] val scratch = new ScratchBudget(() => freeSpace)
+  private[driver] val scratch = new ScratchBudget(() => freeSpace(1.second))
 
   private val handlers = new ConcurrentHashMap[Int, WeakReference[RequestHandler]]().asScala
   private val layoutBytes = new ConcurrentHashMap[Int, Map[String, Long]]().asScala
@@ -35,7 +35,7 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
 
   /** What the executors' disks have free, if each is to take as much as the fullest can. */
   def freeScratchBytes: Long = {
-    val disks = freeSpace.groupMapReduce(_.disk)(_.bytes)(_ min _).values
+    val disks = freeSpace(3.seconds).groupMapReduce(_.disk)(_.bytes)(_ min _).values
     disks.minOption.getOrElse(0L) * disks.size
   }
 
@@ -92,8 +92,8 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
     handlers(round) = new WeakReference(handler)
   }
 
-  private def freeSpace: Seq[FreeSpace] =
-    askAll(ExecutorCommand.MeasureDisk, 1.second).map(MessageSerializer.read[FreeSpace])
+  private def freeSpace(timeout: FiniteDuration): Seq[FreeSpace] =
+    askAll(ExecutorCommand.MeasureDisk, timeout).map(MessageSerializer.read[FreeSpace])
 
   private def answer(bytes: Array[Byte]): Future[Array[Byte]] = {
     implicit val sameThread: ExecutionContext = ExecutionContext.parasitic

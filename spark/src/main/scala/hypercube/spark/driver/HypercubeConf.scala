@@ -11,6 +11,7 @@ final case class HypercubeConf(
     share: Boolean,
     shards: Option[Int],
     layoutBytes: Option[Long],
+    layoutScratchBytes: Option[Long],
     cellBytes: Option[Long],
     blockRows: Int,
     slices: Option[Int],

@@ -45,7 +45,10 @@ record Case(Database database, Map<String, String> settings, Statement query) {
     static Map<String, String> drawBatchSettings(Dice dice) {
         var settings = drawSettings(dice);
         settings.put("spark.hypercube.eager", "true");
-        settings.put("spark.hypercube.shards", "" + dice.pick(1, 2, 3, 3, 4, 7, 16));
+        int shards = dice.pick(1, 2, 3, 3, 4, 7, 16);
+        settings.put("spark.hypercube.shards", "" + shards);
+        // Some layouts are partly in files.
+        if (shards == 2 || shards == 7) settings.put("spark.hypercube.layoutMemory", "2000");
         settings.put(SHARE, "" + dice.chance(0.5));
         settings.computeIfPresent("spark.hypercube.workers", (name, any) -> "" + dice.between(2, 12));
         if (dice.chance(0.8)) {
