@@ -1,5 +1,6 @@
 package hypercube.spark
 
+import hypercube.spark.codegen.ColumnarRowView
 import hypercube.spark.recognise.{CubeJoin, GroupedOutput, Materialized, MultiJoin, SharedSubplan}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -25,6 +26,8 @@ final case class CubeJoinExec(
 
 /** Reads what is [[Materialized]]. */
 final case class MaterializedExec(output: Seq[Attribute], @transient shared: SharedSubplan) extends LeafExecNode {
-  override protected def doExecute(): RDD[InternalRow] =
-    shared.rows(copied => QueryStatsRegistry.current(session).foreach(_.listener.moved(copied)))
+  override protected def doExecute(): RDD[InternalRow] = {
+    val chunks = shared.rows(copied => QueryStatsRegistry.current(session).foreach(_.listener.moved(copied)))
+    ColumnarRowView.unpacked(chunks, output)
+  }
 }

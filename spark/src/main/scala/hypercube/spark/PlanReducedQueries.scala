@@ -1,6 +1,10 @@
 package hypercube.spark
 
-import hypercube.spark.batch.{QueryReducer, SingleTaskJoinExec, SurvivorScan, SurvivorScanExec}
+import hypercube.spark.batch.{QueryReducer, ReducedPlan, SingleTaskJoinExec, SurvivorScan, SurvivorScanExec}
+import hypercube.spark.codegen.InputEvaluationException
+import hypercube.spark.driver.HypercubeConf
+import hypercube.spark.recognise.{ComparedAggregates, Materialized, StagedPlan}
+import hypercube.spark.recognise.scans.OpenedPlan
 import hypercube.spark.rules.RecogniseMultiJoins
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
@@ -17,10 +21,11 @@ import org.apache.spark.sql.hypercube.PlanInternals
  */
 private final class PlanReducedQueries(session: SparkSession) extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
-    case ReturnAnswer(root) => reduced(root).map(planLater).toSeq
+    case ReturnAnswer(root) => reduced(root, root).map(planLater).toSeq
     case query: ReducedQuery =>
       val overSurvivors = PlanInternals.physical(session, query.reduced.plan)
       Seq(ReducedQueryExec(query.output, overSurvivors, query.reduced.mayRaiseFalsely)(query))
+    case query: StagedQuery => Seq(StagedQueryExec(query.output)(query))
     case SurvivorScan(output, rows, _, isOneTask) => Seq(SurvivorScanExec(output, rows, isOneTask))
     case ExtractEquiJoinKeys(kind, leftKeys, rightKeys, others, _, left, right, JoinHint.NONE)
         if SurvivorScan.isOneTask(plan) && leftKeys.forall(key => UnsafeRowUtils.isBinaryStable(key.dataType)) =>
@@ -28,25 +33,60 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
     case _ => Nil
   }
 
-  private def reduced(root: LogicalPlan): Option[LogicalPlan] = root match {
+  /** @param whole the plan that Spark has asked for, of which `root` is a part */
+  private def reduced(root: LogicalPlan, whole: LogicalPlan): Option[LogicalPlan] = root match {
     case _: Tail => None
     case _: Command | _: WriteFiles =>
       Option
         .when(root.children.size == 1 && RecogniseMultiJoins.appliesTo(root))(root.children.head)
-        .flatMap(reduced)
+        .flatMap(reduced(_, whole))
         .map(query => root.withNewChildren(Seq(query)))
     case query =>
       val conf = HypercubeSettings.tuning(session.sessionState.conf)
-      for {
-        stats <- Option
-          .when(RecogniseMultiJoins.appliesTo(query) && QueryReducer.mayReduce(session, conf, query))(())
-          .flatMap(_ => QueryStatsRegistry.current(session)) if stats.mayReduce
-        reduced <- QueryScopes.of(session.sparkContext).inQuery { scope =>
-          new QueryReducer(session, scope, conf, stats.listener).reduce(query)
+      Option
+        .when(RecogniseMultiJoins.appliesTo(query) && QueryReducer.mayReduce(session, conf, query))(())
+        .flatMap(_ => QueryStatsRegistry.current(session))
+        .filter(_.mayReduce)
+        .flatMap { stats =>
+          PreparedJoins.withhold(query)
+          staged(query, whole).orElse {
+            val reduced = stats.withBlocksToCome(reduce(query, conf, stats))
+            PreparedJoins.replace(query, reduced.fold(query)(_.plan))
+            reduced.map(ReducedQuery(query.output)(_, query))
+          }
         }
-      } yield {
-        PreparedJoins.replace(query, reduced.plan)
-        ReducedQuery(query.output)(reduced, query)
+  }
+
+  /** An input that is computed for the reduction may raise an error on a row that Spark's plan would never reach. */
+  private def reduce(query: LogicalPlan, conf: HypercubeConf, stats: QueryStats): Option[ReducedPlan] = {
+    val scopes = QueryScopes.of(session.sparkContext)
+    scopes.inQuery { scope =>
+      try scopes.attempt(scope)(new QueryReducer(session, _, conf, stats.listener).reduce(query))
+      catch {
+        case InputEvaluationException() =>
+          stats.giveUpReducing("an input that was computed first raised an error")
+          None
       }
+    }
+  }
+
+  /**
+   * The optimiser has made each copy of a GROUP BY different, so the stages are cut from the query as it was analysed. One
+   * that stores an arbitrary choice is left whole, since that choice must be made once.
+   */
+  private def staged(query: LogicalPlan, whole: LogicalPlan): Option[LogicalPlan] = for {
+    _ <- Option.when(
+      ComparedAggregates.existIn(query) && !OpenedPlan.leavesOf(query).exists(_.isInstanceOf[Materialized]))(())
+    analysed <- PlanInternals.beforeOptimising(session, whole)
+    plan <- StagedPlan.of(session, analysed)
+  } yield StagedQuery(query.output)(plan, query)
+}
+
+private object PlanReducedQueries {
+
+  /** What a command writes, or else the plan itself. */
+  def queryOf(root: LogicalPlan): LogicalPlan = root match {
+    case _: Command | _: WriteFiles => queryOf(root.children.head)
+    case query => query
   }
 }

@@ -54,8 +54,13 @@ private object PreparedJoins {
   def replace(written: LogicalPlan, reduced: LogicalPlan): Unit = synchronized {
     val (before, after) = (blocksOf(written), blocksOf(reduced))
     val added = after.filterNot(cube => before.exists(_.block eq cube.block))
-    for (cube <- before if !after.exists(_.block eq cube.block)) replacements(cube.block) = added
+    for (cube <- before)
+      replacements.updateWith(cube.block)(_ => Option.unless(after.exists(_.block eq cube.block))(added))
   }
+
+  /** Keeps the plan's blocks from being prepared by others that run while it is still being decided what will replace them. */
+  def withhold(written: LogicalPlan): Unit = synchronized(
+    blocksOf(written).foreach(cube => replacements(cube.block) = Nil))
 
   /** The block's rows, for the query that this thread works for. */
   def output(session: SparkSession, cube: CubeJoin): RDD[InternalRow] =

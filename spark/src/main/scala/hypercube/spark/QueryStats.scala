@@ -28,6 +28,7 @@ final class QueryStats private[spark] (
   private val exchangeBytes = mutable.Map.empty[Int, Long]
   @volatile private var isReducing = !isAside
   private var furthest = 0.0
+  private val unplanned = new AtomicInteger
   private val waits = new AtomicInteger
 
   def report(): QueryReport = {
@@ -95,6 +96,13 @@ final class QueryStats private[spark] (
     }
   }
 
+  /** While `work` runs, each estimate says that the query has other blocks, although they have not been planned. */
+  private[spark] def withBlocksToCome[T](work: => T): T = {
+    unplanned.incrementAndGet()
+    try work
+    finally unplanned.decrementAndGet()
+  }
+
   private[spark] def mayReduce: Boolean = isReducing
 
   /** Whatever is planned for the query from now on reads its tables itself. */
@@ -125,7 +133,7 @@ final class QueryStats private[spark] (
   private def estimateSoFar: QueryEstimate = {
     val soFar = estimate
     val later = "the query's other blocks of joins. Each is estimated before its own rows move."
-    if (soFar.blocks.size >= synchronized(plannedBlocks)) soFar
+    if (unplanned.get == 0 && soFar.blocks.size >= synchronized(plannedBlocks)) soFar
     else new QueryEstimate(soFar.blocks, soFar.fallbacks, java.util.List.of(later))
   }
 

@@ -34,6 +34,8 @@ private final case class ReducedQueryExec(
     extends LeafExecNode {
   override def innerChildren: Seq[QueryPlan[_]] = Seq(overSurvivors)
 
+  def survivingRows: Long = logical.reduced.survivors.rows
+
   override protected def stringArgs: Iterator[Any] = Iterator(output)
 
   override protected def otherCopyArgs: Seq[AnyRef] = Seq(logical)

@@ -104,6 +104,24 @@ class LostLayoutTest {
         assertEquals(inOneCell ? 1 : 0, outcome.singleCells());
     }
 
+    /** The rows of its stage are read again from their second copies. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void underAQueryThatHasLaidOutATableOfItsOwn(boolean inAPass) throws Exception {
+        var pass = new Tripwire(signals, SemiJoinReducer.class, Tripwire.Effect.CRASH).defineIn(spark);
+        var sql = ComputedTablesTest.RING_OF_PAIRS + (inAPass ? " AND tripwire(b.src) >= 0" : "");
+        expected = Outcome.pairwise(spark, ComputedTablesTest.RING_OF_PAIRS);
+        chooseWay(true);
+        var isKilled = new AtomicBoolean(inAPass);
+        var outcome = survives(sql, estimate -> {
+            assertEquals(inAPass, pass.wasReached());
+            if (!isKilled.getAndSet(true)) assertTrue(executors.kill(Collections.min(before)));
+        });
+        assertEquals(1, ComputedTablesTest.tablesIn(outcome.report().estimate()));
+        var events = outcome.report().blocks().get(0).events().toString();
+        assertTrue(inAPass || events.contains("reduced again"), events);
+    }
+
     @Test
     void betweenTwoQueries() throws Exception {
         Outcome.inABatch(spark, RINGS).assertAnswer(expected);

@@ -1,7 +1,6 @@
 package hypercube.spark.batch
 
 import java.util.concurrent.{CompletableFuture, ConcurrentHashMap}
-import java.util.concurrent.atomic.AtomicLong
 
 import scala.annotation.tailrec
 import scala.concurrent.duration._
@@ -26,9 +25,6 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
 
   /** Executors that could not reach each other, and until when they are left out. */
   private val cutOff = new ConcurrentHashMap[String, Deadline]().asScala
-
-  /** What the temporary tables that are in use are forecast to take. */
-  val temporaryBytes = new AtomicLong
 
   private val predicateIds = new java.util.LinkedHashMap[Any, Long](16, 0.75f, true)
   private var predicates = 0L

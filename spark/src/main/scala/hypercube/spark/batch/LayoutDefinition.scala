@@ -72,5 +72,5 @@ private final case class LayoutDefinition(
 
   def estimate: LayoutEstimate = new LayoutEstimate(movedRows, bytes)
 
-  def indexOf(table: TableSnapshot): Option[Int] = Some(tables.indexWhere(_.copies.table == table)).filter(_ >= 0)
+  def indexOf(table: TableSnapshot): Option[Int] = Some(tables.indexWhere(_.copies.table.id == table.id)).filter(_ >= 0)
 }

@@ -6,7 +6,7 @@ import hypercube.core.layout.{LayoutSpec, TableSample}
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.{KeyWords, SessionSettings, WordTypes}
 import hypercube.spark.driver.{HypercubeConf, InputScans}
-import hypercube.spark.recognise.scans.{ScanGraph, TableHop}
+import hypercube.spark.recognise.scans.{Hop, ScanGraph, TableHop}
 import hypercube.spark.recognise.{TableKey, TableRead, TableSnapshot}
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
@@ -36,7 +36,7 @@ private object LayoutDesigner {
   private val SmallTableRatio = 100
 
   def copies(queries: Seq[ScanGraph]): Seq[TableCopies] = {
-    val wanted = queries.flatMap(keysOf)
+    val wanted = queries.flatMap(keysOf).filterNot(_.table.isComputed)
     val reads = queries.flatMap(_.atoms.map(_.read)).groupBy(_.table)
     val measures = queries.flatMap(measuresOf).groupMap(_._1)(_._2)
     wanted.groupBy(_.table).toSeq.sortBy { case (table, _) => (-table.rows, table.id) }.map { case (table, uses) =>
@@ -47,6 +47,25 @@ private object LayoutDesigner {
       val parts = keys.filter(_.columns.size > 1).flatMap(_.columns.map(_._1))
       val order = mostFrequent(measures.getOrElse(table, Nil).filterNot(parts.contains)).headOption.map(_._1)
       TableCopies(table, columns.distinct.sorted, keys, order)
+    }
+  }
+
+  /** The copies of the rows that a query computes: one for each key by which they meet the layout's tables, or each other. */
+  def temporaryCopies(query: ScanGraph, layout: LayoutDefinition): Seq[TableCopies] = {
+    def tableOf(hop: TableHop) = query.atoms(hop.atom).read.table
+    def laidOutKeys(hop: TableHop) = layout.indexOf(tableOf(hop)).toSeq.flatMap(layout.tables(_).copies.keys)
+    val meetingLayout = for {
+      hops <- meetingsOf(query)
+      variables <- hops.flatMap(_.ends(laidOutKeys).keys).distinct
+      hop <- hops.flatMap(_.tableHops) if tableOf(hop).isComputed
+      columns = variables.flatMap(hop.variables.map(_.swap).get) if columns.size == variables.size
+    } yield tableOf(hop) -> TableKey(columns)
+    val meetingOthers = keysOf(query).filter(use => use.table.isComputed && use.meetsComputed)
+    val measures = measuresOf(query).groupMap(_._1)(_._2)
+    val keys = (meetingLayout ++ meetingOthers.map(use => use.table -> use.key)).groupMap(_._1)(_._2)
+    query.atoms.map(_.read.table).distinct.filter(keys.contains).map { table =>
+      val order = mostFrequent(measures.getOrElse(table, Nil)).headOption.map(_._1)
+      TableCopies(table, table.columns.indices, mostFrequent(keys(table)).map(_._1).take(LayoutSpec.MOST_COPIES), order)
     }
   }
 
@@ -78,7 +97,7 @@ private object LayoutDesigner {
   }
 
   private def sample(session: SparkSession, copies: TableCopies): LaidOutTable = {
-    val scan = InputScans.rows(session, copies.table.relation, copies.columns.map(copies.table.columns), None)
+    val scan = InputScans.rows(session, copies.table.relation.get, copies.columns.map(copies.table.columns), None)
     val splits = (0 until SampledSplits).map(_ * scan.getNumPartitions / SampledSplits).distinct
     val samples = session.sparkContext.runJob(
       scan,
@@ -97,7 +116,7 @@ private object LayoutDesigner {
   }
 
   /** @param meetsAPeer whether the table on the other side is not much smaller */
-  private final case class KeyUse(table: TableSnapshot, key: TableKey, meetsAPeer: Boolean)
+  private final case class KeyUse(table: TableSnapshot, key: TableKey, meetsAPeer: Boolean, meetsComputed: Boolean)
 
   private def chosenKeys(uses: Seq[KeyUse], queries: Int): Seq[TableKey] = {
     val strong = uses.filter(_.meetsAPeer).map(_.key)
@@ -111,7 +130,7 @@ private object LayoutDesigner {
   /** Each table with each key that the query joins it on, once. The variables that the same hops share are one key. */
   private def keysOf(query: ScanGraph): Seq[KeyUse] = {
     def tableOf(hop: TableHop) = query.atoms(hop.atom).read.table
-    (query.joins ++ query.lookups.map(lookup => lookup.sources ++ lookup.targets)).flatMap { hops =>
+    meetingsOf(query).flatMap { hops =>
       val holders = for (hop <- hops; own <- hop.tableHops; variable <- own.variables.values) yield variable -> hop
       val shared = holders.distinct.groupMap(_._1)(_._2).toSeq.groupMap(_._2)(_._1).filter(_._1.size > 1)
       for {
@@ -122,10 +141,17 @@ private object LayoutDesigner {
         side <- sides
         hop <- side.tableHops
         columns = ordered.flatMap(hop.variables.map(_.swap).get) if columns.size == ordered.size
-        partners = sides.filter(_ ne side).flatMap(_.tableHops).map(tableOf(_).rows)
-      } yield KeyUse(tableOf(hop), TableKey(columns), partners.exists(_ * SmallTableRatio >= tableOf(hop).rows))
+        partners = sides.filter(_ ne side).flatMap(_.tableHops).map(tableOf)
+      } yield KeyUse(
+        tableOf(hop),
+        TableKey(columns),
+        partners.exists(_.rows * SmallTableRatio >= tableOf(hop).rows),
+        partners.exists(_.isComputed))
     }.distinct
   }
+
+  private def meetingsOf(query: ScanGraph): Seq[Seq[Hop]] =
+    query.joins ++ query.lookups.map(lookup => lookup.sources ++ lookup.targets)
 
   /**
    * The columns that a bound compares with another row's. A time counts twice, since a row's other times mostly lie near

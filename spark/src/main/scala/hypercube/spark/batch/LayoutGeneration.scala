@@ -1,7 +1,7 @@
 package hypercube.spark.batch
 
 import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, TimeUnit}
-import java.util.concurrent.atomic.{AtomicLong, AtomicReference}
+import java.util.concurrent.atomic.{AtomicBoolean, AtomicLong, AtomicReference}
 
 import scala.collection.mutable
 import scala.concurrent.ExecutionContext
@@ -12,7 +12,7 @@ import scala.util.{Failure, Success}
 import hypercube.core.layout.{LocalLayout, ShardAssignment}
 import hypercube.core.reduce.{ReductionPlan, ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
-import hypercube.spark.driver.{DriverRuntime, RequestHandler}
+import hypercube.spark.driver.{DriverRuntime, QueryListener, RequestHandler}
 import hypercube.spark.executor._
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.hypercube.PeerAddress
@@ -96,7 +96,13 @@ private final class LayoutGeneration(
       val built = replies.map(_.join())
       val (summary, sample) = describe(copies, built, 0)
       account(table, built)
-      AddedTable(table, summary, sample, built.map(_.bytes).sum, built.map(_.networkBytes).sum)
+      AddedTable(
+        table,
+        summary,
+        sample,
+        built.map(_.bytes).sum,
+        summary.rows * copies.keys.size,
+        built.map(_.networkBytes).sum)
     }
     replies.foreach(_.whenComplete((_, failure) => if (failure != null) outcome.completeExceptionally(failure)))
     outcome.whenComplete((_, failure) => if (failure != null) drop(table))
@@ -224,7 +230,16 @@ private final case class AddedTable(
     summary: LocalLayout.TableSummary,
     sample: ColumnarRows,
     memoryBytes: Long,
-    networkBytes: Long)
+    movedRows: Long,
+    networkBytes: Long) {
+  private val isReported = new AtomicBoolean
+
+  /** Only the first call counts. */
+  def reportTo(query: QueryListener): Unit = if (!isReported.getAndSet(true)) {
+    query.moved(movedRows)
+    query.sent(0, networkBytes)
+  }
+}
 
 /** What one building of a layout moved and took. */
 private final case class LayoutCost(rows: Long, networkBytes: Long, memoryBytes: Long, seconds: Double)

@@ -67,7 +67,9 @@ private final class LayoutPreview(
   }
 
   private def planOf(join: ScanGraph): Option[ReductionPlan] =
-    Some(new ReductionPlanner(join, standIn, settings)).filter(_.hasLinks).map(_.plan(tables, LayoutPreview.AnyLimits))
+    Some(new ReductionPlanner(join, standIn, standIn.definition, settings))
+      .filter(_.hasLinks)
+      .map(_.plan(tables, LayoutPreview.AnyLimits))
 
   /** By a Spark job, which reads the first chunk of splits from all over the table. */
   private def sample(table: LaidOutTable): ColumnarRows = {

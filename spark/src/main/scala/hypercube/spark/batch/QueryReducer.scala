@@ -11,7 +11,6 @@ import scala.util.control.NonFatal
 import hypercube.core.reduce._
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.{DriverRuntime, HypercubeConf, QueryListener, ReductionProgress}
-import hypercube.spark.recognise.TableSnapshot
 import hypercube.spark.recognise.scans.{OpenBlock, OpenedPlan, ScanGraph}
 import hypercube.spark.scope.QueryScope
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -24,12 +23,15 @@ import org.apache.spark.sql.hypercube.PlanInternals
  *
  * Nothing depends on it. If there is no layout, if the layout is lost too often, or if a filter raises an error, the
  * query reads its tables itself.
+ *
+ * @param isWanted says whether so many survivors are of any use
  */
 private[spark] final class QueryReducer(
     session: SparkSession,
     scope: QueryScope,
     conf: HypercubeConf,
-    listener: QueryListener) {
+    listener: QueryListener,
+    isWanted: ReductionResult => Boolean = _ => true) {
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val cache = LayoutCache.of(session.sparkContext)
   private val batch = cache.batchOf(session)
@@ -49,18 +51,21 @@ private[spark] final class QueryReducer(
   /** The reduced plan, or a note on why there is none if that may surprise. */
   private def reduce(opened: LogicalPlan, graph: ScanGraph): Either[Option[String], ReducedPlan] = try {
     for {
-      layout <- layoutFor(graph)
-      written <- Some(new ReductionPlanner(graph, layout, settings)).filter(_.hasLinks).toRight(None)
+      layout <- layoutFor(opened).filterOrElse(mayLink(graph, _), None)
       folded = new ScalarSubqueries(session, scope).foldedInto(opened)
-      planner = if (folded eq opened) written else new ReductionPlanner(ScanGraph.of(folded), layout, settings)
-      reduced <- Using.resource(layout.use())(_ => reduce(folded, planner, layout, QueryReducer.Tries))
+      known = if (folded eq opened) graph else ScanGraph.of(folded)
+      reduced <- Using.resource(layout.use())(_ => reduce(folded, known, layout, QueryReducer.Tries))
     } yield reduced
   } catch {
     case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
   } finally progress.end()
 
+  private def mayLink(graph: ScanGraph, layout: ClusterLayout): Boolean =
+    new ReductionPlanner(graph, layout, layout.definition, settings).hasLinks ||
+      LayoutDesigner.temporaryCopies(graph, layout.definition).nonEmpty
+
   /** Only a query of a batch waits for a layout. */
-  private def layoutFor(graph: ScanGraph): Either[Option[String], ClusterLayout] = batch match {
+  private def layoutFor(opened: LogicalPlan): Either[Option[String], ClusterLayout] = batch match {
     case Some(own) =>
       var chosen: Either[String, ClusterLayout] = null
       progress.awaitingLayout(None)
@@ -70,7 +75,7 @@ private[spark] final class QueryReducer(
         .filterOrElse(cache.keep, "other batches are using the memory for layouts")
         .left
         .map(Some(_))
-    case None => cache.readyFor(graph.atoms.map(_.read.table).toSet).toRight(None)
+    case None => cache.readyFor(OpenedPlan.tablesOf(opened).toSet).toRight(None)
   }
 
   private def choose(joins: Seq[ScanGraph]): Either[String, ClusterLayout] =
@@ -83,24 +88,30 @@ private[spark] final class QueryReducer(
 
   @tailrec private def reduce(
       opened: LogicalPlan,
-      planner: ReductionPlanner,
+      graph: ScanGraph,
       layout: ClusterLayout,
       tries: Int): Either[Option[String], ReducedPlan] = {
     val outcome =
       try {
         if (batch.isDefined && layout.ready.isEmpty) progress.awaitingLayout(Some(layout.definition.estimate))
         val generation = if (batch.isDefined) Some(layout.generation().get()) else layout.ready
-        Some(
-          generation.toRight(None).flatMap(reduceOn(opened, planner, layout, _, isRepeat = tries < QueryReducer.Tries)))
+        Some(for {
+          built <- generation.toRight(None)
+          tables = { progress.end(); QueryTables.of(opened, graph, layout, built, scope, listener) }
+          planner = new ReductionPlanner(graph, layout, tables.definition, settings)
+          _ <- Either.cond(planner.hasLinks, (), tables.notes.lastOption)
+          reduced <- reduceOn(opened, planner, tables, layout, built, isRepeat = tries < QueryReducer.Tries)
+        } yield reduced)
       } catch {
         case lost: ExecutionException if Reduction.isLoss(lost.getCause) && tries > 1 && layout.isWorthAwaiting => None
       }
-    if (outcome.isDefined) outcome.get else reduce(opened, planner, layout, tries - 1)
+    if (outcome.isDefined) outcome.get else reduce(opened, graph, layout, tries - 1)
   }
 
   private def reduceOn(
       opened: LogicalPlan,
       planner: ReductionPlanner,
+      tables: QueryTables,
       layout: ClusterLayout,
       generation: LayoutGeneration,
       isRepeat: Boolean) = {
@@ -109,16 +120,16 @@ private[spark] final class QueryReducer(
       f"The tables were laid out first, for this query and the next: ${cost.rows}%,d rows were moved in " +
         f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."
     }
-    val plan = planner.plan(generation.tables, limits(layout, coversOthers = false))
-    val cover = coversOf(layout, generation).flatMap(_.coverFor(plan).toScala)
+    val plan = planner.plan(tables.summaries, limits(layout, coversOthers = false))
+    val cover = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty).flatMap(_.coverFor(plan).toScala)
     progress.reducing(ReductionCeilings.of(plan, cover.toJava, layout.definition.spec.shards))
     val start = System.nanoTime
     val (reduction, run, covering) =
-      try await(layout, generation, plan, cover)
+      try await(layout, generation, plan, cover, tables.temporary)
       catch {
         // A cover has fewer of the conditions that guard a filter, and so may raise an error that no member would.
         case failed: ExecutionException if cover.isDefined && !Reduction.isLoss(failed.getCause) =>
-          await(layout, generation, plan, None)
+          await(layout, generation, plan, None, tables.temporary)
       }
     progress.measured(run.ofCover.foldLeft(run.result.figures)(_ plus _.figures.withoutRows))
     listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
@@ -127,9 +138,12 @@ private[spark] final class QueryReducer(
     val placement = new SurvivorPlacement(planner, run.result, singleCellBytes)
     // A grid that reads the tables can fold their uses together, and loses nothing with the layout.
     val mayFold = opened.exists(PartialFunction.cond(_) { case open: OpenBlock => open.cube.block.sharesSources })
-    if (!mayFold || placement.gathersAll || covering.isDefined || conf.features.eager ||
+    if (!isWanted(run.result)) {
+      reduction.release()
+      Left(None)
+    } else if (!mayFold || placement.gathersAll || covering.isDefined || conf.features.eager ||
       run.result.rows < QueryReducer.WorthReadingSurvivors * run.result.filteredRows) {
-      val notes = lost.toSeq ++ built ++ covering.map(QueryReducer.describe(_, run.ofCover)) :+
+      val notes = lost.toSeq ++ built ++ tables.notes ++ covering.map(QueryReducer.describe(_, run.ofCover)) :+
         s"Semi-joins over the layout ${QueryReducer.describe(run.result)}."
       progress.reduced(run.result.filterBytes, run.result.passes, (System.nanoTime - start) / 1000000, notes)
       Right(ReducedPlan.of(opened, planner.graph.cutsGroups, survivors, placement))
@@ -144,7 +158,7 @@ private[spark] final class QueryReducer(
       .filter(_ => conf.share)
       .flatMap(_.covers(layout) { joins =>
         val plans = joins.asJava.parallelStream
-          .map[ReductionPlanner](new ReductionPlanner(_, layout, settings))
+          .map[ReductionPlanner](new ReductionPlanner(_, layout, layout.definition, settings))
           .filter(_.hasLinks)
           .map[ReductionPlan](_.plan(generation.tables, limits(layout, coversOthers = false)))
           .toList
@@ -162,8 +176,9 @@ private[spark] final class QueryReducer(
       layout: ClusterLayout,
       generation: LayoutGeneration,
       plan: ReductionPlan,
-      cover: Option[CoveringQuery]) = {
-    val reduction = new Reduction(layout, plan, cover)
+      cover: Option[CoveringQuery],
+      temporary: Seq[TemporaryTable]) = {
+    val reduction = new Reduction(layout, plan, cover, temporary)
     try (reduction, reduction.on(generation).get(), cover)
     catch {
       case failure: Exception =>
@@ -218,7 +233,7 @@ private[spark] object QueryReducer {
   def mayReduce(session: SparkSession, conf: HypercubeConf, plan: LogicalPlan): Boolean = {
     val cache = LayoutCache.of(session.sparkContext)
     lazy val leaves = OpenedPlan.leavesOf(plan)
-    lazy val tables = leaves.flatMap(TableSnapshot.of).toSet
+    lazy val tables = OpenedPlan.tablesOf(plan).toSet
     conf.reduce && (conf.workers.isEmpty || conf.features.eager) &&
     (if (isInBatch(session)) tables.nonEmpty else !cache.isEmpty && cache.readyFor(tables).isDefined) &&
     !leaves.exists(leaf => leaf.isInstanceOf[SurvivorScan] || leaf.isInstanceOf[LogicalQueryStage]) &&

@@ -8,12 +8,14 @@ import hypercube.core.reduce.{CoveringQuery, ReductionPlan, ReductionResult}
  * A reduction that has ended on one generation of a layout, whose members hold its survivors.
  *
  * @param ofCover what its covering query left, if that was reduced for it and not for an earlier query
+ * @param tables the temporary ones that it has read
  */
 private final case class ReductionRun(
     generation: LayoutGeneration,
     id: Long,
     result: ReductionResult,
-    ofCover: Option[ReductionResult])
+    ofCover: Option[ReductionResult],
+    tables: Seq[AddedTable])
 
 /**
  * The lineage of one query's survivors. They are computed when they are first asked for, and again whenever they have
@@ -26,7 +28,7 @@ private final class Reduction(
     layout: ClusterLayout,
     plan: ReductionPlan,
     cover: Option[CoveringQuery],
-    temporary: Seq[TemporaryTable] = Nil) {
+    val temporary: Seq[TemporaryTable]) {
   private var current: Option[Attempt] = None
 
   private final class Attempt(generation: CompletableFuture[LayoutGeneration]) {
@@ -50,7 +52,7 @@ private final class Reduction(
       CompletableFuture.allOf(tables: _*).thenCompose[ReductionRun] { _ =>
         val (id, result) = built.reduce(whole, tables.map(_.join().id))
         released.thenRun(() => built.release(id))
-        result.thenApply[ReductionRun](ReductionRun(built, id, _, ofCover))
+        result.thenApply[ReductionRun](ReductionRun(built, id, _, ofCover, tables.map(_.join())))
       }
     }
 

@@ -14,8 +14,14 @@ import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
 /**
  * Puts a query's scans in a layout's terms. Whatever the layout lacks is left out, which only makes the reduction keep
  * more.
+ *
+ * @param definition the layout's, with any temporary tables
  */
-private final class ReductionPlanner(val graph: ScanGraph, layout: ClusterLayout, settings: SessionSettings) {
+private final class ReductionPlanner(
+    val graph: ScanGraph,
+    layout: ClusterLayout,
+    definition: LayoutDefinition,
+    settings: SessionSettings) {
   private val laidOut = graph.atoms.indices.filter(atom => isLaidOut(graph.atoms(atom).read))
   private val numberOf = laidOut.zipWithIndex.toMap
 
@@ -60,7 +66,7 @@ private final class ReductionPlanner(val graph: ScanGraph, layout: ClusterLayout
 
   /** What one of that atom's rows takes in a cell. */
   def rowBytes(planned: Int): Double =
-    layout.definition.tables(indexOf(atoms(planned).read)).sample.unpackedRowBytes(columns(planned))
+    definition.tables(indexOf(atoms(planned).read)).sample.unpackedRowBytes(columns(planned))
 
   private def relation(atom: ScanAtom): ReductionPlan.Relation = {
     val (read, copies) = (atom.read, copiesOf(atom.read))
@@ -75,7 +81,7 @@ private final class ReductionPlanner(val graph: ScanGraph, layout: ClusterLayout
       )
     }
     val readCopy = if (atom.isRead) ReductionPlan.Relation.ANY_COPY else ReductionPlan.Relation.NEVER_READ
-    new ReductionPlan.Relation(indexOf(read), read.table.rows, copied(ranges), copied(predicates), readCopy)
+    new ReductionPlan.Relation(indexOf(read), copies.table.rows, copied(ranges), copied(predicates), readCopy)
   }
 
   private def endsOf(hop: Hop): Map[Seq[Int], Seq[AtomCopy]] = hop
@@ -126,11 +132,11 @@ private final class ReductionPlanner(val graph: ScanGraph, layout: ClusterLayout
   }
 
   private def isLaidOut(read: TableRead): Boolean =
-    layout.definition.indexOf(read.table).isDefined && copiesOf(read).serves(read)
+    definition.indexOf(read.table).isDefined && copiesOf(read).serves(read)
 
-  private def indexOf(read: TableRead): Int = layout.definition.indexOf(read.table).get
+  private def indexOf(read: TableRead): Int = definition.indexOf(read.table).get
 
-  private def copiesOf(read: TableRead): TableCopies = layout.definition.tables(indexOf(read)).copies
+  private def copiesOf(read: TableRead): TableCopies = definition.tables(indexOf(read)).copies
 
   private def copied[T](items: Seq[T]): java.util.List[T] = java.util.List.copyOf(items.asJava)
 }

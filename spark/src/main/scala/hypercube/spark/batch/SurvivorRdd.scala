@@ -6,6 +6,7 @@ import hypercube.spark.scope.{LeasedRdd, ScratchLease}
 import org.apache.spark.{OneToOneDependency, Partition, SparkContext, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.hypercube.{ReadsStoredRows, ReplicatedRdd}
 
 /** How the tasks of a [[SurvivorRdd]] take their rows. */
 private sealed trait SurvivorReading extends Serializable
@@ -36,7 +37,10 @@ private final class SurvivorRdd(
     @transient val service: SurvivorService,
     @transient val lease: ScratchLease)
     extends RDD[ColumnarRows](owner, Nil)
-    with LeasedRdd {
+    with LeasedRdd
+    with ReadsStoredRows {
+
+  override def storedRows: Seq[ReplicatedRdd[_]] = service.reduction.temporary.map(_.rows)
 
   override protected def getPartitions: Array[Partition] =
     groups.zipWithIndex.map { case ((shards, _), index) => SurvivorRdd.Shards(index, shards.toArray) }.toArray

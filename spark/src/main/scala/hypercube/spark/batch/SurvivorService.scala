@@ -14,7 +14,7 @@ import hypercube.spark.executor._
  * @param first the run that the query was planned by
  * @param columns by atom, those that are wanted
  */
-private final class SurvivorService(reduction: Reduction, first: ReductionRun, columns: Seq[Array[Int]])
+private final class SurvivorService(val reduction: Reduction, first: ReductionRun, columns: Seq[Array[Int]])
     extends RequestHandler {
   private var latest: Option[CompletableFuture[ReductionRun]] = Some(CompletableFuture.completedFuture(first))
   private var losses = 0
@@ -80,7 +80,10 @@ private final class SurvivorService(reduction: Reduction, first: ReductionRun, c
     if (run.result.atoms != first.result.atoms) {
       throw new IllegalStateException("A reduction kept other rows when it was run again. Did a table change?")
     }
-    if (run ne first) listener.foreach(SurvivorService.reportLayout(run.generation, _))
+    for (query <- listener if run ne first) {
+      SurvivorService.reportLayout(run.generation, query)
+      run.tables.foreach(_.reportTo(query))
+    }
     run
   }
 

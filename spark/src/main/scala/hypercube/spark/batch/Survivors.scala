@@ -30,6 +30,8 @@ private[spark] final class Survivors private[batch] (
   lease.onRelease(service.release())
   runtime.open(handler, service)
 
+  def rows: Long = run.result.rows
+
   /** Keeps them for as long as the query runs, and counts for it what tasks fetch outside any estimate. */
   def useFor(scope: QueryScope, listener: QueryListener): Unit = {
     scope.hold(lease)

@@ -5,29 +5,24 @@ import java.util.concurrent.{CancellationException, CompletableFuture}
 import scala.collection.mutable
 
 import hypercube.core.tile.ColumnarRows
-import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.hypercube.ReplicatedRdd
 
 /**
  * Rows that a query has computed, as one more table of a layout. It is laid out in whichever generation asks for it, and
  * dropped whenever nobody uses it.
  *
- * @param rows gives the same chunks every time, and needs no task to do so. So the table is the same in each generation
- * @param forecastBytes what its copies will take
+ * @param rows cannot change, and can be read without a task. So the table is the same in each generation
  */
 private final class TemporaryTable(
     val layout: ClusterLayout,
     val copies: TableCopies,
-    rows: RDD[ColumnarRows],
-    val forecastBytes: Long) {
+    val rows: ReplicatedRdd[ColumnarRows]) {
   private val added = mutable.Map.empty[LayoutGeneration, (Int, CompletableFuture[AddedTable])]
   private var users = 0
 
   /** Keeps it from being dropped until the result is closed. */
   def use(): AutoCloseable = {
-    synchronized {
-      if (users == 0) layout.temporaryBytes.addAndGet(forecastBytes)
-      users += 1
-    }
+    synchronized(users += 1)
     () => leave()
   }
 
@@ -40,11 +35,7 @@ private final class TemporaryTable(
 
   private def leave(): Unit = synchronized {
     users -= 1
-    if (users > 0) Nil
-    else {
-      layout.temporaryBytes.addAndGet(-forecastBytes)
-      added.toSeq.tapEach(added -= _._1)
-    }
+    if (users > 0) Nil else added.toSeq.tapEach(added -= _._1)
   }.foreach { case (generation, (id, table)) =>
     // A table that is still being laid out is dropped by its failure.
     if (!table.cancel(false)) generation.drop(id)

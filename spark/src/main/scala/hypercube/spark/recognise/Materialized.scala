@@ -1,36 +1,52 @@
 package hypercube.spark.recognise
 
-import java.util.concurrent.atomic.AtomicBoolean
+import java.util.UUID
+import java.util.concurrent.locks.ReentrantLock
 
-import hypercube.spark.codegen.PackedRows
+import hypercube.core.tile.ColumnarRows
+import hypercube.spark.codegen.ColumnPacker
 import hypercube.spark.scope.QueryScopes
-import org.apache.spark.rdd.RDD
-import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.QueryPlan
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.hypercube.{PlanInternals, ReplicatedRdd}
 
 /** A part of a query that is computed once, by the first of its readers to run, and stored for them all. */
 final class SharedSubplan(session: SparkSession, val plan: LogicalPlan) {
   private val execution = PlanInternals.resume(session, plan)
+  private val storing = new ReentrantLock
+  @volatile private var stored: Option[ReplicatedRdd[ColumnarRows]] = None
+
+  val id: String = UUID.randomUUID.toString
 
   def optimised: LogicalPlan = execution.optimizedPlan
 
-  private val isCounted = new AtomicBoolean
+  /** Planning reduces it, if there is a layout. */
+  def planned: SparkPlan = execution.sparkPlan
 
-  private lazy val stored = QueryScopes.of(session.sparkContext).inQuery { scope =>
-    val schema = plan.schema
-    val packed = execution.executedPlan.execute().mapPartitions(PackedRows.all(_, schema))
-    ReplicatedRdd.of(packed, scope.onDiscard)(_.count)
-  }
+  /** Exact once it has been stored. */
+  def statistics: Statistics =
+    stored.fold(Statistics(optimised.stats.sizeInBytes))(own => Statistics(own.bytes.max(1), Some(own.rows)))
 
-  /** @param count tells the first reader how many rows were sent to a second executor */
-  def rows(count: Long => Unit): RDD[InternalRow] = {
-    if (!isCounted.getAndSet(true)) count(stored.copiedRows)
-    stored.flatMap(_.rows)
+  /**
+   * Its shuffles and survivors are freed as soon as it has been stored.
+   *
+   * @param count tells the first reader how many rows were sent to a second executor
+   */
+  def rows(count: Long => Unit): ReplicatedRdd[ColumnarRows] = {
+    storing.lockInterruptibly()
+    try {
+      if (stored.isEmpty) {
+        val (scopes, types) = (QueryScopes.of(session.sparkContext), plan.output.map(_.dataType))
+        def chunks = execution.executedPlan.execute().mapPartitions(ColumnPacker.ofRows(_, types))
+        stored = Some(scopes.inQuery(scope => scopes.apart(_ => ReplicatedRdd.of(chunks, scope.onDiscard)(_.size))))
+        count(stored.get.copiedRows)
+      }
+      stored.get
+    } finally storing.unlock()
   }
 
   override def toString: String = "computed once"
@@ -42,7 +58,7 @@ final case class Materialized(output: Seq[Attribute], shared: SharedSubplan)
     with MultiInstanceRelation {
   override def innerChildren: Seq[QueryPlan[_]] = Seq(shared.plan)
 
-  override def computeStats(): Statistics = Statistics(shared.optimised.stats.sizeInBytes)
+  override def computeStats(): Statistics = shared.statistics
 
   override def newInstance(): LogicalPlan = copy(output = output.map(_.newInstance()))
 }

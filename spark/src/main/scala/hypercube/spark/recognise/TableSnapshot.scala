@@ -8,14 +8,18 @@ import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, Data
  * A table that never changes, and so can be laid out. It says so by two properties: `hypercube.snapshot`, a text that
  * only tables of the same rows have, and `hypercube.rows`. Its scans may skip rows and columns, but must leave all
  * filters, limits and aggregates for Spark to apply.
+ *
+ * Rows that a query computes and stores are such a table too, for that query. Their number is a guess until then.
+ *
+ * @param columns the table's own, without any metadata columns
+ * @param relation none for computed rows
  */
-final case class TableSnapshot(id: String, rows: Long)(val relation: DataSourceV2Relation) {
+final case class TableSnapshot(id: String, rows: Long)(
+    val columns: Seq[Attribute],
+    val relation: Option[DataSourceV2Relation]) {
+  def isComputed: Boolean = relation.isEmpty
 
-  /** The table's own columns, without any metadata columns. */
-  lazy val columns: Seq[Attribute] =
-    relation.table.columns.toSeq.flatMap(own => relation.output.find(_.name == own.name))
-
-  def name: String = relation.identifier.fold(relation.name)(_.name)
+  def name: String = relation.fold("computed rows")(own => own.identifier.fold(own.name)(_.name))
 
   /** The place among [[columns]] of a column that a scan gives whole. */
   def ordinalOf(column: Attribute): Option[Int] =
@@ -30,8 +34,9 @@ object TableSnapshot {
       for {
         id <- Option(properties.get("hypercube.snapshot"))
         rows <- Option(properties.get("hypercube.rows"))
-        table = TableSnapshot(id, rows.toLong)(relation) if table.columns.size == relation.table.columns.length
-      } yield table
+        columns = relation.table.columns.toSeq.flatMap(own => relation.output.find(_.name == own.name))
+        if columns.size == relation.table.columns.length
+      } yield TableSnapshot(id, rows.toLong)(columns, Some(relation))
     case _ => None
   }
 }

@@ -6,10 +6,17 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.PlanInternals
 
-/** A scan of a table that can be laid out. Spark may use one scan in two places of a plan, so each place has a number. */
-final case class NumberedScan(number: Int, output: Seq[Attribute])(val table: TableSnapshot, val written: LogicalPlan)
+/**
+ * A scan of a table that can be laid out. Spark may use one scan in two places of a plan, so each place has a number.
+ *
+ * @param computed what gives the table's rows, if the query itself does
+ */
+final case class NumberedScan(number: Int, output: Seq[Attribute])(
+    val table: TableSnapshot,
+    val written: LogicalPlan,
+    val computed: Option[SharedSubplan])
     extends LeafNode {
-  override protected def otherCopyArgs: Seq[AnyRef] = Seq(table, written)
+  override protected def otherCopyArgs: Seq[AnyRef] = Seq(table, written, computed)
 }
 
 /**
@@ -37,30 +44,46 @@ final case class OpenBlock(children: Seq[LogicalPlan])(val cube: CubeJoin, val b
 
 /** Turns an optimised plan into one tree that shows every scan whose rows may be thinned, also those inside blocks. */
 final class OpenedPlan private (session: SparkSession) {
+  private val inputs = new ComputedInputs(session)
   private var scans = 0
 
-  /** @param mayMove whether rows may come in other partitions and another order than their table has them in */
-  private def open(plan: LogicalPlan, mayMove: Boolean): LogicalPlan = plan match {
+  /**
+   * @param mayMove whether rows may come in other partitions and another order than their table has them in
+   * @param isJoined whether there is a join above
+   */
+  private def open(plan: LogicalPlan, mayMove: Boolean, isJoined: Boolean): LogicalPlan = plan match {
     case cube: CubeJoin => openBlock(cube)
     case _: UnionLoop | _: WithCTE => plan
-    case leaf: LeafNode => if (mayMove) numbered(leaf, leaf.output) else leaf
-    case _: Sample => plan.mapChildren(open(_, mayMove = false))
-    case _ => plan.mapChildren(open(_, mayMove && plan.expressions.forall(_.deterministic)))
+    case leaf: LeafNode => if (mayMove) numbered(leaf, leaf.output, isJoined) else leaf
+    case _: Sample => plan.mapChildren(open(_, mayMove = false, isJoined))
+    case _ =>
+      Option.when(mayMove && isJoined)(plan).flatMap(computed(_, plan.output)).getOrElse {
+        val isSure = plan.expressions.forall(_.deterministic)
+        plan.mapChildren(open(_, mayMove && isSure, isJoined || plan.isInstanceOf[Join]))
+      }
   }
 
-  private def numbered(leaf: LogicalPlan, columns: Seq[Attribute]): LogicalPlan =
-    TableSnapshot.of(leaf).filter(table => columns.forall(table.ordinalOf(_).isDefined)).fold(leaf) { table =>
-      scans += 1
-      NumberedScan(scans - 1, columns)(table, leaf)
+  private def numbered(leaf: LogicalPlan, columns: Seq[Attribute], isJoined: Boolean): LogicalPlan =
+    TableSnapshot.of(leaf) match {
+      case Some(table) if columns.forall(table.ordinalOf(_).isDefined) =>
+        scans += 1
+        NumberedScan(scans - 1, columns)(table, leaf, None)
+      case _ => Option.when(isJoined)(leaf).flatMap(computed(_, columns)).getOrElse(leaf)
     }
+
+  private def computed(part: LogicalPlan, columns: Seq[Attribute]): Option[NumberedScan] =
+    inputs.scan(scans, part, columns).tapEach(_ => scans += 1).headOption
 
   private def openBlock(cube: CubeJoin): LogicalPlan =
     if (OpenedPlan.tablesOf(cube).isEmpty) cube
     else {
       val block = MultiJoinBuilder.read(cube.block.joins, cube.block.output, apart = true)
       val children = block.sources.map { source =>
-        if (source.plan.children.isEmpty) numbered(source.plan, source.scanned)
-        else Some(open(finished(source), mayMove = true)).filter(OpenedPlan.scansOf(_).nonEmpty).getOrElse(source.plan)
+        if (source.plan.children.isEmpty) numbered(source.plan, source.scanned, isJoined = true)
+        else
+          Some(open(finished(source), mayMove = true, isJoined = true))
+            .filter(OpenedPlan.scansOf(_).nonEmpty)
+            .getOrElse(source.plan)
       }
       OpenBlock(children)(cube, block)
     }
@@ -75,12 +98,16 @@ final class OpenedPlan private (session: SparkSession) {
 
 object OpenedPlan {
   def of(session: SparkSession, optimised: LogicalPlan): LogicalPlan =
-    new OpenedPlan(session).open(optimised, mayMove = true)
+    new OpenedPlan(session).open(optimised, mayMove = true, isJoined = false)
 
   def scansOf(opened: LogicalPlan): Seq[NumberedScan] = opened.collect { case scan: NumberedScan => scan }
 
   /** Those that the plan may read, as far as can be told without opening it. */
-  def tablesOf(plan: LogicalPlan): Seq[TableSnapshot] = leavesOf(plan).flatMap(TableSnapshot.of)
+  def tablesOf(plan: LogicalPlan): Seq[TableSnapshot] = leavesOf(plan).flatMap {
+    case scan: NumberedScan => tablesOf(scan.written)
+    case Materialized(_, shared) => tablesOf(shared.plan)
+    case leaf => TableSnapshot.of(leaf)
+  }
 
   /** Also those within blocks. */
   def leavesOf(plan: LogicalPlan): Seq[LogicalPlan] = plan.collectLeaves().flatMap {

@@ -1,12 +1,13 @@
 package org.apache.spark.sql.hypercube
 
 import hypercube.spark.rules.OptimizerBarrier
+import org.apache.spark.sql.catalyst.QueryPlanningTracker
 import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Exists, OuterReference}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern.{LIMIT, OFFSET}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
-import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
+import org.apache.spark.sql.execution.{QueryExecution, SQLExecution, SparkPlan}
 import org.apache.spark.sql.types.ObjectType
 
 object PlanInternals {
@@ -29,6 +30,13 @@ object PlanInternals {
       override def optimizedPlan: LogicalPlan = plan
     }.executedPlan
   }
+
+  /** What the optimiser was given, if this is the optimised plan of the SQL execution that the thread works for. */
+  def beforeOptimising(session: SparkSession, optimised: LogicalPlan): Option[LogicalPlan] = for {
+    id <- Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
+    query <- Option(SQLExecution.getQueryExecution(id.toLong))
+    if query.tracker.phases.contains(QueryPlanningTracker.OPTIMIZATION) && query.optimizedPlan == optimised
+  } yield query.withCachedData
 
   private def notCollected(part: LogicalPlan): LogicalPlan =
     if (part.containsAnyPattern(LIMIT, OFFSET)) OptimizerBarrier(part) else part
@@ -63,6 +71,9 @@ object PlanInternals {
 
   /** The objects that pass between the steps of a typed Dataset cannot be stored as rows. */
   def holdsNoJvmObjects(part: LogicalPlan): Boolean = !part.output.exists(_.dataType.isInstanceOf[ObjectType])
+
+  /** Whether the part can be computed by itself, and its rows stored. */
+  def isStorable(part: LogicalPlan): Boolean = holdsNoJvmObjects(part) && isSelfContained(part)
 
   /** Whether `Dataset.observe` collects metrics in the part. Spark looks for them only in the query's own plan. */
   def isObserved(part: LogicalPlan): Boolean = part.exists(_.isInstanceOf[CollectMetrics])

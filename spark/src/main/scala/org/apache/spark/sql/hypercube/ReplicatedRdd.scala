@@ -19,6 +19,11 @@ import org.apache.spark.storage.{BlockId, BlockManager, RDDBlockId, StorageLevel
 final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD[T](owner, Nil) {
   @transient private var stored: Array[ReplicatedRdd.Stored] = _
 
+  def rows: Long = stored.map(_.rows).sum
+
+  /** What one copy takes, in memory or on disk. */
+  def bytes: Long = stored.map(_.bytes).sum
+
   /** How many rows were sent to a second executor. */
   def copiedRows: Long = stored.filter(_.isCopied).map(_.rows).sum
 
@@ -48,6 +53,11 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
   }
 }
 
+/** An RDD that is computed from stored rows, although they are not among its dependencies. */
+trait ReadsStoredRows {
+  def storedRows: Seq[ReplicatedRdd[_]]
+}
+
 object ReplicatedRdd extends Logging {
   val OneCopyWarning: String = "Rows that cannot be computed again are stored on only one executor, since no other " +
     "took a copy. The query fails if that executor is lost."
@@ -56,11 +66,21 @@ object ReplicatedRdd extends Logging {
   private val LongestRetrying = 10.seconds
   private val RetryMillis = 200L
 
-  private final case class Stored(index: Int, block: RDDBlockId, location: String, rows: Long, isCopied: Boolean)
+  private final case class Stored(
+      index: Int,
+      block: RDDBlockId,
+      location: String,
+      rows: Long,
+      bytes: Long,
+      isCopied: Boolean)
       extends Partition
 
   /** Those that the RDD is computed from. */
-  def under(rdd: RDD[_]): Seq[ReplicatedRdd[_]] = Lineage.of(rdd).collect { case stored: ReplicatedRdd[_] => stored }
+  def under(rdd: RDD[_]): Seq[ReplicatedRdd[_]] = Lineage.of(rdd).flatMap {
+    case stored: ReplicatedRdd[_] => Seq(stored)
+    case reader: ReadsStoredRows => reader.storedRows
+    case _ => Nil
+  }
 
   /**
    * Computes the batches of rows now.
@@ -87,9 +107,16 @@ object ReplicatedRdd extends Logging {
     if (!blocks.putIterator(block, batches.tapEach(rows += rowsIn(_)), StorageLevel.MEMORY_AND_DISK)) {
       throw new SparkException(s"$block could not be stored")
     }
+    val bytes = blocks.getStatus(block).fold(0L)(status => status.memSize.max(status.diskSize))
     val isCopied = twice && copyToPeer(blocks, block)
     val here = blocks.blockManagerId
-    Stored(task.partitionId(), block, ExecutorCacheTaskLocation(here.host, here.executorId).toString, rows, isCopied)
+    Stored(
+      task.partitionId(),
+      block,
+      ExecutorCacheTaskLocation(here.host, here.executorId).toString,
+      rows,
+      bytes,
+      isCopied)
   }
 
   /**

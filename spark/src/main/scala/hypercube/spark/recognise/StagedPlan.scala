@@ -1,0 +1,71 @@
+package hypercube.spark.recognise
+
+import scala.collection.mutable
+
+import hypercube.spark.recognise.Repeatability.makesAChoice
+import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, Cast, EvalMode}
+import org.apache.spark.sql.catalyst.optimizer.InlineCTE
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, Filter, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.trees.TreePattern
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PlanInternals
+import org.apache.spark.sql.types.{Decimal, DecimalType}
+
+/**
+ * A query cut at its [[ComparedAggregates]]. Each is computed once, however many read it, and is then a table to them.
+ *
+ * The stages may raise errors that the query would not, since they have groups and columns that no reader wants.
+ *
+ * @param stages each after those that it reads
+ * @param rest not yet optimised
+ */
+final case class StagedPlan(stages: Seq[SharedSubplan], rest: LogicalPlan)
+
+object StagedPlan {
+
+  /** With more digits after the point, a word has too few before it. */
+  private val FinestNarrowedScale = 6
+
+  /** None if there is nowhere to cut. The clock is read first, so that all stages have the same time. */
+  def of(session: SparkSession, analysed: LogicalPlan): Option[StagedPlan] = {
+    val plan = InlineCTE()(session.sessionState.optimizer.FinishAnalysis(analysed))
+    // Spark makes a subquery's arbitrary choice once for all its copies, where each stage would make it anew.
+    val mayCut =
+      plan.deterministic && !plan.containsPattern(TreePattern.CTE) && !plan.subqueriesAll.exists(makesAChoice)
+    val keys = if (mayCut) ComparedAggregates.keysIn(plan) else Set.empty[Any]
+    val stages = mutable.LinkedHashMap.empty[Any, SharedSubplan]
+    def cut(part: LogicalPlan): LogicalPlan = part match {
+      case _: Aggregate | _: Filter if ComparedAggregates.valuesOf(part).nonEmpty && PlanInternals.isStorable(part) =>
+        Some(PlanEquivalence.key(part)).filter(keys).fold(part.mapChildren(cut)) { key =>
+          reader(part, stages.getOrElseUpdate(key, new SharedSubplan(session, narrowed(part.mapChildren(cut)))))
+        }
+      case _ => part.mapChildren(cut)
+    }
+    val rest = cut(plan)
+    Option.when(stages.nonEmpty)(StagedPlan(stages.values.toSeq, rest))
+  }
+
+  /**
+   * A sum of decimals has a type that is too wide for a word, and bounds need words. Its values nearly always fit one.
+   * If one does not, the stage fails.
+   */
+  private def narrowed(part: LogicalPlan): LogicalPlan = {
+    val values = ComparedAggregates.valuesOf(part)
+    val columns = part.output.map { column =>
+      Some(column.dataType).filter(_ => values(column.exprId)) match {
+        case Some(wide: DecimalType) if wide.precision > Decimal.MAX_LONG_DIGITS && wide.scale <= FinestNarrowedScale =>
+          Alias(Cast(column, DecimalType(Decimal.MAX_LONG_DIGITS, wide.scale), None, EvalMode.ANSI), column.name)()
+        case _ => column
+      }
+    }
+    Project(columns, part)
+  }
+
+  /** Has the part's own columns, with their ids and types. */
+  private def reader(part: LogicalPlan, stage: SharedSubplan): LogicalPlan = {
+    val stored = stage.plan.output.map(_.newInstance())
+    def as(column: Attribute, value: Attribute) =
+      Alias(Cast(value, column.dataType), column.name)(column.exprId, column.qualifier, Some(column.metadata))
+    Project(part.output.lazyZip(stored).map(as), Materialized(stored, stage))
+  }
+}

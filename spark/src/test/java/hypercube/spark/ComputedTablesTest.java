@@ -1,0 +1,170 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.report.QueryEstimate;
+import hypercube.spark.driver.DriverRuntime;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a query computes once is laid out as a table, and its readers are reduced against it. */
+@Tag("slow")
+@Timeout(300)
+class ComputedTablesTest {
+    /** Its sums are decimals that are too wide for a word. */
+    static final String PAIRS = """
+            WITH pairs AS (
+              SELECT src, dst, min(id) AS id, max(day) AS day, sum(CAST(id AS DECIMAL(14, 2))) AS total
+              FROM hops GROUP BY src, dst)
+            """;
+
+    static final String RING_OF_PAIRS = PAIRS + """
+            SELECT a.id, b.total, c.day FROM pairs a
+            JOIN pairs b ON b.src = a.dst AND b.total BETWEEN a.total AND a.total * 1.01
+            JOIN pairs c ON c.src = b.dst AND c.dst = a.src AND c.day > b.day""";
+
+    private static final String TRACE = """
+            WITH
+              one AS (SELECT payer, payee, min(day) AS day FROM hops WHERE id % 50 = 0 GROUP BY 1, 2),
+              two AS (SELECT f.payer, h.payee, min(h.day) AS day
+                FROM one f JOIN hops h ON h.payer = f.payee AND h.day > f.day GROUP BY 1, 2),
+              three AS (SELECT f.payer, h.payee, min(h.day) AS day
+                FROM two f JOIN hops h ON h.payer = f.payee AND h.day > f.day GROUP BY 1, 2)
+            SELECT * FROM two UNION ALL SELECT * FROM three""";
+
+    private final SparkSession spark = LocalSpark.session(Map.of("spark.hypercube.shards", 5));
+
+    @BeforeEach
+    void defineTables() {
+        Hops.defineIn(spark);
+    }
+
+    @Test
+    void groupsThatEveryHopReadsAreComputedOnceAndThinnedByTheirSums() {
+        var outcome = withTables(1, RING_OF_PAIRS);
+        assertTrue(outcome.report().shuffledRows() < Hops.ROWS, outcome.report().estimate()::text);
+        assertTrue(outcome.report().otherRows() >= 2 * (Hops.ROWS - 1), "its two copies are reported");
+    }
+
+    @Test
+    void aTraceCostsWhatItsFrontiersTouch() {
+        spark.conf().set("spark.hypercube.eager", true);
+        Hypercube.expect(spark.sql(TRACE));
+        List<QueryEstimate> estimates = new ArrayList<>();
+        try (var watch = Hypercube.watch(spark, estimates::add)) {
+            new Outcome(Answer.of(spark.sql(TRACE)), watch.report()).assertAnswer(Outcome.pairwise(spark, TRACE));
+            assertEquals(2, tablesIn(watch.report().estimate()));
+            assertEquals(2, watch.report().blocks().size(), "the second frontier is joined once for its two readers");
+            assertTrue(watch.report().shuffledRows() <= 4 * Hops.ROWS / 50);
+        }
+        assertFalse(estimates.get(0).leftOut().isEmpty(), "the first estimate says that another will come");
+        assertTrue(estimates.get(estimates.size() - 1).leftOut().isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT account FROM flags ORDER BY flag DESC LIMIT 100) s",
+                "(SELECT a.src AS account, b.src FROM hops a JOIN hops b ON b.src = a.dst ORDER BY a.id LIMIT 50) s",
+                "(VALUES (3), (3), (NULL), (7000), (-1)) s(account)",
+                "range(0, 900, 9) s(account)"
+            })
+    void soIsASmallInputThatNoReductionSeesInto(String suspects) {
+        var outcome = withTables(
+                1,
+                "SELECT a.id, b.id FROM " + suspects
+                        + " JOIN hops a ON a.src = s.account JOIN hops b ON b.src = a.dst");
+        var blocks = outcome.report().blocks();
+        assertTrue(blocks.get(blocks.size() - 1).rows() <= 300, outcome.report().estimate()::text);
+    }
+
+    @Test
+    void aReaderOfFewGroupsDoesNotPayForThemAll() {
+        withTables(0, RING_OF_PAIRS + " WHERE a.src BETWEEN 3000 AND 3030");
+    }
+
+    /** No reader wants the group or the column that raises the error, and the last sum is too large for a word. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "sum(10 / (src - 9)); a.x <= b.x + 1 AND a.src > 20 AND b.src > 20",
+                "sum(src - 9); a.x < b.x AND 10 / a.x > 0 AND a.src > 20",
+                "count(*) / count_if(day > 2); TRUE",
+                "sum(CAST(id AS DECIMAL(28, 2)) * 100000000000000); a.x < b.x"
+            })
+    void aStageRaisesNoErrorThatTheQueryWouldNot(String value, String condition) {
+        spark.conf().set("spark.hypercube.eager", true);
+        withTables(0, """
+                WITH g AS (SELECT src, dst, max(day) AS day, %s AS x FROM hops GROUP BY 1, 2)
+                SELECT a.src, b.day FROM g a JOIN g b ON b.src = a.dst AND b.day > a.day WHERE %s""".formatted(value, condition));
+    }
+
+    @Test
+    void butItRaisesThoseThatTheQueryWould() {
+        var failure = assertThrows(
+                Exception.class,
+                () -> Outcome.inABatch(spark, RING_OF_PAIRS.replace("max(day)", "max(day / (id - 4))")));
+        assertTrue(ExceptionUtils.getStackTrace(failure).contains("DIVIDE_BY_ZERO"), failure::toString);
+    }
+
+    @Test
+    void theQueryKeepsItsOrderAndOneClock() {
+        var sql = RING_OF_PAIRS.replace("max(day) AS day", "max(day) AS day, max(now()) AS at")
+                + " WHERE a.at = now() ORDER BY a.id DESC LIMIT 20";
+        assertEquals(Outcome.pairwise(spark, sql), withTables(1, sql).answer());
+    }
+
+    @Test
+    void aQueryThatIsWrittenIsStagedAndLeavesNothingBehind(@TempDir Path folder) throws Exception {
+        Outcome.inABatch(spark, "SELECT count(*) FROM hops a JOIN hops b ON b.src = a.dst");
+        var runtime = DriverRuntime.of(spark.sparkContext());
+        var memory = runtime.memoryForCells();
+        var blocks = spark.sparkContext().env().blockManager();
+        var before = blocks.getMatchingBlockIds(id -> id.isRDD()).toSet();
+        var out = folder.resolve("rings").toString();
+        try (var scope = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {})) {
+            spark.sql(RING_OF_PAIRS).write().partitionBy("day").parquet(out);
+            assertEquals(1, tablesIn(watch.report().estimate()));
+            assertFalse(memory.equals(runtime.memoryForCells()), "the table's memory is accounted");
+        }
+        Eventually.holds("the table is dropped", () -> memory.equals(runtime.memoryForCells()));
+        Eventually.holds(
+                "its rows are deleted",
+                () -> blocks.getMatchingBlockIds(id -> id.isRDD()).forall(before::contains));
+        assertEquals(
+                Outcome.pairwise(spark, RING_OF_PAIRS).sorted(),
+                Answer.of(spark.read().parquet(out)).sorted());
+    }
+
+    static int tablesIn(QueryEstimate estimate) {
+        return estimate.blocks().stream()
+                .mapToInt(block -> StringUtils.countMatches(block.notes().toString(), "computed rows are laid out"))
+                .sum();
+    }
+
+    private Outcome withTables(int tables, String sql) {
+        var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        assertFalse(outcome.answer().rows().isEmpty());
+        assertEquals(
+                tables, tablesIn(outcome.report().estimate()), outcome.report().estimate()::text);
+        return outcome;
+    }
+}
