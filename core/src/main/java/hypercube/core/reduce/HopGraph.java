@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
  *
  * <p>An <i>ear</i> is a hop that hangs on the others by one link, once its own ears are gone: a side table, mostly. The
  * hops that are left are the <i>core</i>. A large table that has bounds with its neighbour is left in the core, since no
- * count can tell beforehand how much the two will thin each other.
+ * count can tell beforehand how much the two will thin each other. So is a small one that bounds its neighbour from both
+ * sides, as the frontier of a trace does.
  */
 final class HopGraph {
     /** One end of one link or lookup. */
@@ -99,10 +100,12 @@ final class HopGraph {
     }
 
     static boolean haveBounds(ReductionPlan plan, End one, End other) {
+        return isBoundedBy(plan, one, other) || isBoundedBy(plan, other, one);
+    }
+
+    private static boolean isBoundedBy(ReductionPlan plan, End low, End high) {
         for (InequalityBound bound : plan.bounds()) {
-            int low = bound.low().atom();
-            int high = bound.high().atom();
-            if (has(one, low) && has(other, high) || has(one, high) && has(other, low)) {
+            if (has(low, bound.low().atom()) && has(high, bound.high().atom())) {
                 return true;
             }
         }
@@ -157,9 +160,12 @@ final class HopGraph {
     }
 
     private boolean mayBeEar(End end) {
-        return linkOf.get(end).stream()
-                .filter(other -> other != end && plan.tableRows(other.atoms) < 2 * plan.tableRows(end.atoms))
-                .noneMatch(other -> haveBounds(plan, end, other));
+        return linkOf.get(end).stream().noneMatch(other -> other != end && isKeptByBounds(end, other));
+    }
+
+    private boolean isKeptByBounds(End end, End other) {
+        boolean isLarge = plan.tableRows(other.atoms) < 2 * plan.tableRows(end.atoms);
+        return isLarge ? haveBounds(plan, end, other) : isBoundedBy(plan, end, other) && isBoundedBy(plan, other, end);
     }
 
     /** @param ears each before the one that it hangs on */
