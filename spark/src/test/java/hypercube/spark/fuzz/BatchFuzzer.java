@@ -64,7 +64,7 @@ public final class BatchFuzzer {
         List<String> objections;
         try (var cluster = numbers.length == 3 ? LocalSpark.session() : Fuzzer.cluster(numbers[3], numbers[4])) {
             objections = arguments[0].equals("layered")
-                    ? runLayered(cluster, numbers[0], numbers[1], numbers[2]).objections()
+                    ? ReductionCoverage.objections(runLayered(cluster, numbers[0], numbers[1], numbers[2]))
                     : objections(run(cluster, numbers[0], numbers[1], numbers[2]));
         }
         System.out.println(objections.isEmpty() ? "PASSED" : "FAILED: " + objections);

@@ -53,6 +53,15 @@ class FuzzerTest {
     }
 
     @Test
+    void soDoBatchesOfLayeredQueries() throws Exception {
+        try (var cluster = Fuzzer.cluster(3, 2)) {
+            var tally = BatchFuzzer.runLayered(cluster, 0, 1, LocalSpark.CORES);
+            assertEquals(List.of(), ReductionCoverage.objections(tally));
+            assertTrue(tally.of(Court.MET_A_LOSS) > 0);
+        }
+    }
+
+    @Test
     void aRunWithTooManyExcusesFails() {
         for (Excuse excuse : Excuse.values()) {
             var tally = new FuzzTally();

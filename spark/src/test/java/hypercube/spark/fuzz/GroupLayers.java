@@ -33,10 +33,11 @@ final class GroupLayers {
         return hops.dice().chance(0.5) ? grouped(hops, relation, keys, "$") : windowed(hops, relation, keys);
     }
 
+    /** Over no rows DuckDB gives a grand total and Spark gives none, so that row is left out. */
     static Syntax rollup(HopGrammar hops, Syntax below) {
         var keys = hops.dice().shuffled(List.of("t.src", "t.dst"));
-        return grouped(
-                hops, below, keys, hops.dice().pick("ROLLUP ($)", "ROLLUP ($)", "CUBE ($)", "GROUPING SETS ($)"));
+        var sets = hops.dice().pick("ROLLUP ($)", "ROLLUP ($)", "CUBE ($)", "GROUPING SETS ($)", "GROUPING SETS (($), (t.src))");
+        return Syntax.of("SELECT * FROM ($) t WHERE t.id IS NOT NULL", grouped(hops, below, keys, sets));
     }
 
     static Syntax globalAggregate(HopGrammar hops, Syntax below) {

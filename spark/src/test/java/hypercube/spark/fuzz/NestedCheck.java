@@ -133,9 +133,11 @@ final class NestedCheck implements Check {
                 return new Failed("incomplete explanation", blocks + " blocks ran after\n" + explained.text());
             }
         }
-        var named = LayeredQueries.constructsOf(query.sql());
-        (named.isEmpty() ? CONSTRUCTS.stream().filter(query.sql()::contains) : named.stream())
-                .forEach(word -> traits.add("with " + word.strip()));
+        if (LayeredQueries.constructsOf(query.sql()).isEmpty()) {
+            CONSTRUCTS.stream().filter(query.sql()::contains).forEach(word -> traits.add("with " + word.strip()));
+        } else {
+            traits.addAll(ReductionCoverage.traitsOf(query.sql(), outcome));
+        }
         return new Verdict.Agreed(traits);
     }
 
