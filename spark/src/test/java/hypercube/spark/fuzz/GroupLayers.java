@@ -79,7 +79,7 @@ final class GroupLayers {
                         pair,
                         pair,
                         with(pair, "CAST(t.sent AS DATE)"),
-                        with(account, "t.tag"),
+                        with(account, "CAST(t.sent AS DATE)"), with(account, "t.tag"),
                         with(account, "t.sent"));
     }
 
@@ -111,18 +111,24 @@ final class GroupLayers {
             };
             aggregates.put(column, function + "(t." + column + ")");
         }
-        var having = dice.pick(
-                "count(*) > 1",
-                "count(*) <= 2",
-                "count(*) = 1",
-                "count(DISTINCT t.tag) < 3",
-                "sum(t.amount) >= " + hops.amount());
         return Syntax.of(
                 "SELECT $ FROM $ t GROUP BY $$",
                 hops.columns(aggregates),
                 below,
                 Syntax.of(grouping, String.join(", ", keys)),
-                dice.chance(0.4) ? optional(" HAVING " + having) : "");
+                dice.chance(0.5) ? optional(" HAVING " + having(hops)) : "");
+    }
+
+    private static String having(HopGrammar hops) {
+        var dice = hops.dice();
+        var test = hops.oneOf(
+                () -> "count(*) " + dice.pick("> 1", ">= 2", ">= 3", "= 2", "<= 2", "= 1"),
+                () -> "count(DISTINCT t." + dice.pick("src", "dst", "tag", "id") + ") " + dice.pick(">= 2", "> 2", "< 3"),
+                () -> "count(t.arrived) >= 2",
+                () -> dice.pick("sum", "sum", "min", "max") + "(t.amount) " + hops.comparison() + " " + hops.amount(),
+                () -> "sum(t.amount - 40) >= " + hops.amount(),
+                () -> "max(t.tag) " + hops.comparison() + " " + dice.between(2, 4));
+        return dice.chance(0.3) ? test + dice.pick(" AND ", " AND ", " OR ") + having(hops) : test;
     }
 
     /** The window's value takes a column's place, where a bound may meet it, or is tested at once. */
@@ -142,7 +148,7 @@ final class GroupLayers {
                         List.of(
                                 "tag",
                                 "count(*)" + byTime + " RANGE BETWEEN INTERVAL 1 DAY PRECEDING AND CURRENT ROW)",
-                                "t.tag < 3"),
+                                "t.tag " + hops.dice().pick("< 3", ">= 2", "> 2")),
                         List.of(
                                 "amount",
                                 "sum(t.amount)" + inOrder + " ROWS BETWEEN 2 PRECEDING AND CURRENT ROW)",
