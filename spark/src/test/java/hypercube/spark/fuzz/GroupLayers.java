@@ -36,7 +36,8 @@ final class GroupLayers {
     /** Over no rows DuckDB gives a grand total and Spark gives none, so that row is left out. */
     static Syntax rollup(HopGrammar hops, Syntax below) {
         var keys = hops.dice().shuffled(List.of("t.src", "t.dst"));
-        var sets = hops.dice().pick("ROLLUP ($)", "ROLLUP ($)", "CUBE ($)", "GROUPING SETS ($)", "GROUPING SETS (($), (t.src))");
+        var sets = hops.dice()
+                .pick("ROLLUP ($)", "ROLLUP ($)", "CUBE ($)", "GROUPING SETS ($)", "GROUPING SETS (($), (t.src))");
         return Syntax.of("SELECT * FROM ($) t WHERE t.id IS NOT NULL", grouped(hops, below, keys, sets));
     }
 
@@ -68,6 +69,40 @@ final class GroupLayers {
         return windowed(hops, below, hops.dice().chance(0.15) ? List.of() : otherKeys(hops));
     }
 
+    /** The accounts that have enough payments in one day, or within a sliding window. */
+    static Syntax burst(HopGrammar hops, Syntax below) {
+        var dice = hops.dice();
+        var account = hops.account("t." + hops.end());
+        var keys = dice.chance(0.3)
+                ? account
+                : with(account, dice.pick("CAST(t.sent AS DATE)", "date_trunc('day', t.sent)", "month(t.sent)"));
+        var floor = dice.pick(" >= 2", " > 1", " >= 3", " > 3", " = 2");
+        if (dice.chance(0.55)) {
+            var count = dice.pick(
+                    "count(*)",
+                    "count(t.net)",
+                    "count(DISTINCT t.id)",
+                    "count(DISTINCT t.src)",
+                    "count(DISTINCT t.dst)",
+                    "count(DISTINCT t.tag)");
+            return Syntax.of(
+                    "$ HAVING $$",
+                    everyGroup(hops, below, keys, "$"),
+                    count + floor,
+                    dice.chance(0.3) ? optional(" AND (" + having(hops) + ")") : "");
+        }
+        var frame = dice.pick(
+                "INTERVAL 1 DAY PRECEDING AND CURRENT ROW",
+                "CURRENT ROW AND INTERVAL 2 DAY FOLLOWING",
+                "INTERVAL 1 DAY PRECEDING AND INTERVAL 1 DAY FOLLOWING");
+        var pace = "count(*) OVER (PARTITION BY %s ORDER BY t.sent RANGE BETWEEN %s)"
+                .formatted(String.join(", ", account), frame);
+        var paced = Syntax.subquery("SELECT $ FROM $ t", hops.columns("tag", pace), below);
+        return dice.chance(0.4)
+                ? Syntax.of("SELECT * FROM $ t WHERE t.tag$", paced, floor)
+                : Syntax.of("$ HAVING max(t.tag)$", everyGroup(hops, paced, keys, "$"), floor);
+    }
+
     private static List<String> accountKeys(HopGrammar hops) {
         var account = hops.account("t." + hops.end());
         var pair = Stream.concat(hops.account("t.src").stream(), hops.account("t.dst").stream())
@@ -79,7 +114,8 @@ final class GroupLayers {
                         pair,
                         pair,
                         with(pair, "CAST(t.sent AS DATE)"),
-                        with(account, "CAST(t.sent AS DATE)"), with(account, "t.tag"),
+                        with(account, "CAST(t.sent AS DATE)"),
+                        with(account, "t.tag"),
                         with(account, "t.sent"));
     }
 
@@ -100,6 +136,13 @@ final class GroupLayers {
     }
 
     private static Syntax grouped(HopGrammar hops, Syntax below, List<String> keys, String grouping) {
+        return Syntax.of(
+                "$$",
+                everyGroup(hops, below, keys, grouping),
+                hops.dice().chance(0.5) ? optional(" HAVING " + having(hops)) : "");
+    }
+
+    private static Syntax everyGroup(HopGrammar hops, Syntax below, List<String> keys, String grouping) {
         var dice = hops.dice();
         var aggregates = new HashMap<String, String>();
         for (String column : Payments.COLUMNS) {
@@ -112,18 +155,18 @@ final class GroupLayers {
             aggregates.put(column, function + "(t." + column + ")");
         }
         return Syntax.of(
-                "SELECT $ FROM $ t GROUP BY $$",
+                "SELECT $ FROM $ t GROUP BY $",
                 hops.columns(aggregates),
                 below,
-                Syntax.of(grouping, String.join(", ", keys)),
-                dice.chance(0.5) ? optional(" HAVING " + having(hops)) : "");
+                Syntax.of(grouping, String.join(", ", keys)));
     }
 
     private static String having(HopGrammar hops) {
         var dice = hops.dice();
         var test = hops.oneOf(
                 () -> "count(*) " + dice.pick("> 1", ">= 2", ">= 3", "= 2", "<= 2", "= 1"),
-                () -> "count(DISTINCT t." + dice.pick("src", "dst", "tag", "id") + ") " + dice.pick(">= 2", "> 2", "< 3"),
+                () -> "count(DISTINCT t." + dice.pick("src", "dst", "tag", "id") + ") "
+                        + dice.pick(">= 2", "> 2", "< 3"),
                 () -> "count(t.arrived) >= 2",
                 () -> dice.pick("sum", "sum", "min", "max") + "(t.amount) " + hops.comparison() + " " + hops.amount(),
                 () -> "sum(t.amount - 40) >= " + hops.amount(),

@@ -94,7 +94,8 @@ record HopGrammar(Dice dice, Database database, Predicate<Syntax> worthwhile, bo
                         () -> "@.sent " + comparison() + " " + time(),
                         () -> "CAST(@.sent AS DATE) " + comparison() + " CAST(" + time() + " AS DATE)",
                         () -> "date_trunc('day', @.sent) " + comparison() + " " + time(),
-                        () -> "%1$s(@.sent) %2$s %1$s(%3$s)".formatted(dice.pick("year", "month", "day"), dice.pick("=", ">=", "<"), time()),
+                        () -> "%1$s(@.sent) %2$s %1$s(%3$s)"
+                                .formatted(dice.pick("year", "month", "day"), dice.pick("=", ">=", "<"), time()),
                         () -> "@.amount " + comparison() + " " + amount(),
                         () -> "coalesce(@.amount, 0) + @.tag " + comparison() + " " + amount(),
                         () -> "(@.arrived IS NULL OR @.tag > " + digit() + ")",

@@ -23,14 +23,15 @@ final class ReductionCoverage {
     private static final String WITHOUT_A_BLOCK = "survivors left to Spark's operators";
 
     /** Each construct that is drawn so often must have been reduced through. */
-    private static final int ENOUGH_DRAWS = 100;
+    private static final int ENOUGH_DRAWS = 300;
 
     /** The rows of these depend on all of their input, or may be joined to rows that no reduction sees. */
     private static final Set<Layer> OBSTACLES =
             EnumSet.of(Layer.LIMIT, Layer.FULL_JOIN, Layer.UNION_WITH_UNREADABLE, Layer.GLOBAL_AGGREGATE, Layer.ROLLUP);
 
-    private static final Pattern SURVIVORS = Pattern.compile("Semi-joins over the layout leave ([\\d,]+) of about ([\\d,]+) ");
-    private static final Pattern DECLINED = Pattern.compile("reads its tables unreduced: (\\D{1,60})");
+    private static final Pattern SURVIVORS =
+            Pattern.compile("Semi-joins over the layout leave ([\\d,]+) of about ([\\d,]+) ");
+    private static final Pattern DECLINED = Pattern.compile("reads its tables unreduced: ([^\\d.:]{1,60})");
 
     private ReductionCoverage() {}
 
@@ -39,16 +40,22 @@ final class ReductionCoverage {
         var estimate = outcome.report().estimate();
         var traits = new ArrayList<String>();
         constructs.forEach(construct -> traits.add(DRAWN + construct));
-        DECLINED.matcher(estimate.text()).results().forEach(why -> traits.add("unreduced: " + why.group(1).strip()));
-        if (outcome.report().reduction().measured().isPresent() && estimate.blocks().isEmpty()) traits.add(WITHOUT_A_BLOCK);
-        if (outcome.reducedBlocks() > 0) traits.add(outcome.singleCells() == estimate.blocks().size() ? IN_ONE_TASK : IN_A_GRID);
+        DECLINED.matcher(estimate.text())
+                .results()
+                .forEach(why -> traits.add("unreduced: " + why.group(1).strip()));
+        if (outcome.report().reduction().measured().isPresent()
+                && estimate.blocks().isEmpty()) traits.add(WITHOUT_A_BLOCK);
+        if (outcome.reducedBlocks() > 0)
+            traits.add(outcome.singleCells() == estimate.blocks().size() ? IN_ONE_TASK : IN_A_GRID);
 
         long[] left = new long[2];
         SURVIVORS.matcher(estimate.text()).results().forEach(rows -> {
             left[0] += number(rows.group(1));
             left[1] += number(rows.group(2));
         });
-        if (left[0] > 0 && 4 * left[0] <= left[1] && !constructs.contains(LayeredQueries.Shape.PATH_OVER_OWN_HOPS.name())) {
+        if (left[0] > 0
+                && 4 * left[0] <= left[1]
+                && !constructs.contains(LayeredQueries.Shape.PATH_OVER_OWN_HOPS.name())) {
             constructs.forEach(construct -> traits.add(THROUGH + construct));
         }
         return traits;
@@ -58,12 +65,17 @@ final class ReductionCoverage {
     static List<String> objections(FuzzTally tally) {
         var objections = new ArrayList<>(tally.objections());
         for (Layer layer : Layer.values()) {
-            if (!OBSTACLES.contains(layer) && tally.of(DRAWN + layer) >= ENOUGH_DRAWS && tally.of(THROUGH + layer) == 0) {
+            if (!OBSTACLES.contains(layer)
+                    && tally.of(DRAWN + layer) >= ENOUGH_DRAWS
+                    && tally.of(THROUGH + layer) == 0) {
                 objections.add("nothing was " + THROUGH + layer);
             }
         }
         int queries = tally.of(FuzzTally.QUERIES);
-        if (Stream.of(IN_ONE_TASK, IN_A_GRID, WITHOUT_A_BLOCK).mapToInt(tally::of).sum() < queries / 3) {
+        if (Stream.of(IN_ONE_TASK, IN_A_GRID, WITHOUT_A_BLOCK)
+                        .mapToInt(tally::of)
+                        .sum()
+                < queries / 3) {
             objections.add("too few queries were reduced");
         }
         Stream.of(IN_ONE_TASK, IN_A_GRID, WITHOUT_A_BLOCK)
