@@ -5,8 +5,8 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.{JoinEstimate, QueryEstimate}
 import hypercube.spark.codegen.InputEvaluationException
-import hypercube.spark.driver.{JoinProgress, MultiwayJoinExecution}
-import hypercube.spark.recognise.{CubeJoin, FallbackPolicy, Materialized, MultiJoin, Repeatability, SharedSubplan}
+import hypercube.spark.driver.{BroadcastExecution, JoinProgress, MultiwayJoinExecution}
+import hypercube.spark.recognise._
 import hypercube.spark.rules.RecogniseMultiJoins
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.{Row, SparkSession, classic}
@@ -67,6 +67,10 @@ private object ExplainCube extends SparkStrategy {
               visit(cube.fallback(session, FallbackPolicy.leavingLastJoin).optimizedPlan)
           }
         }
+      case joins: BroadcastJoins =>
+        visit(joins.child)
+        blocks += new BroadcastExecution(session, joins.block).estimate
+      case join: Join if BroadcastInput.isCopiedBy(join) => (plan.children ++ plan.subqueries).foreach(visit)
       case Materialized(_, shared) => if (visited.add(shared)) visit(shared.optimised)
       case InMemoryRelation(_, cache, _) if !cache.isCachedColumnBuffersLoaded && hasJoin(cache.logicalPlan) =>
         leftOut += "the joins of a cached table that has yet to be filled"

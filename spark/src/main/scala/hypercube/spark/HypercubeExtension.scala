@@ -1,5 +1,6 @@
 package hypercube.spark
 
+import hypercube.spark.inplace.{FuseAggregates, KeepShardsInPlace}
 import hypercube.spark.rings.RingsFunction
 import hypercube.spark.rules._
 import org.apache.spark.sql.SparkSessionExtensions
@@ -23,7 +24,13 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPlannerStrategy(session => new PlanReducedQueries(session.asInstanceOf[SparkSession]))
     extensions.injectPlannerStrategy(_ => ExplainCube)
     extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)
-    Seq(new KeepOrderUnderLimit(PhysicalPlans.readsOurOperators), ShuffleBeforeRereadingJoin, SortBeforeRandomValues)
+    extensions.injectQueryPostPlannerStrategyRule(_ => new KeepShardsInPlace(PhysicalPlans.readsOurOperators))
+    Seq(
+      new FuseAggregates(PhysicalPlans.readsOurOperators),
+      new KeepOrderUnderLimit(PhysicalPlans.readsOurOperators),
+      ShuffleBeforeRereadingJoin,
+      SortBeforeRandomValues
+    )
       .foreach(PhysicalPlans.injectExchangeRule(extensions))
     extensions.injectQueryStageOptimizerRule(new CountOtherRows(_))
     extensions.injectTableFunction(RingsFunction.description)

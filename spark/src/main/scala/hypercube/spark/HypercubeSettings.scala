@@ -43,6 +43,10 @@ object HypercubeSettings {
     "Lay a batch's tables out in the executors' memory, and thin each join's inputs by semi-joins over that layout.")
   private val Share =
     setting("share", false, "Let the similar queries of a batch start from one reduction that covers them all.")
+  private val StayRows = setting(
+    "stayRows",
+    1000000,
+    "An input of this many rows stays where it is if the rest of its block is small enough to copy; 0 means never.")
   private val Shards = setting("shards", 0, "The shards that a layout is cut into; 0 goes by the data and the cores.")
   private val LayoutMemory = setting(
     "layoutMemory",
@@ -72,6 +76,7 @@ object HypercubeSettings {
       Prune,
       Reduce,
       Share,
+      StayRows,
       Shards,
       LayoutMemory,
       LayoutScratch,
@@ -88,6 +93,7 @@ object HypercubeSettings {
     Prune.isOn(conf),
     Reduce.isOn(conf),
     Share.isOn(conf),
+    StayRows.count(conf, Long.MaxValue),
     Shards.count(conf, MaxWorkers).map(_.toInt),
     LayoutMemory.count(conf, Long.MaxValue),
     LayoutScratch.count(conf, Long.MaxValue),

@@ -1,7 +1,7 @@
 package hypercube.spark
 
 import hypercube.spark.batch.SingleCellBlock
-import hypercube.spark.recognise.{CubeJoin, Materialized}
+import hypercube.spark.recognise.{BroadcastInput, BroadcastJoins, CubeJoin, Materialized}
 import hypercube.spark.rules.RecogniseMultiJoins
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.classic.SparkSession
@@ -14,6 +14,11 @@ private final class PlanCubeJoins(session: SparkSession) extends SparkStrategy {
     case cube: CubeJoin =>
       stats.foreach(_.planned(cube.block))
       Seq(CubeJoinExec(cube.output, cube.block, cube.totals, cube.block.isInstanceOf[SingleCellBlock])(cube))
+    case joins @ BroadcastJoins(child) =>
+      stats.foreach(_.planned(joins.block))
+      Seq(BroadcastJoinsExec(planLater(child))(joins.block))
+    case input @ BroadcastInput(child) => Seq(BroadcastInputExec(planLater(child))(input.block, input.index))
+    case join: Join if BroadcastInput.isCopiedBy(join) => Nil
     case Materialized(output, shared) => Seq(MaterializedExec(output, shared))
     case join: Join =>
       if (!isAdapting(join)) stats.foreach(_.leftToSpark(RecogniseMultiJoins.whyNot(join)))

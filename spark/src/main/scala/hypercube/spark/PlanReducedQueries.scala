@@ -26,7 +26,7 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
       val overSurvivors = PlanInternals.physical(session, query.reduced.plan)
       Seq(ReducedQueryExec(query.output, overSurvivors, query.reduced.mayRaiseFalsely)(query))
     case query: StagedQuery => Seq(StagedQueryExec(query.output)(query))
-    case SurvivorScan(output, rows, _, isOneTask) => Seq(SurvivorScanExec(output, rows, isOneTask))
+    case scan: SurvivorScan => Seq(SurvivorScanExec(scan.output, scan.rows, scan.partitioning))
     case ExtractEquiJoinKeys(kind, leftKeys, rightKeys, others, _, left, right, JoinHint.NONE)
         if SurvivorScan.isOneTask(plan) && leftKeys.forall(key => UnsafeRowUtils.isBinaryStable(key.dataType)) =>
       Seq(SingleTaskJoinExec(leftKeys, rightKeys, kind, others, planLater(left), planLater(right)))

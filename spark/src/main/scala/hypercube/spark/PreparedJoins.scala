@@ -6,8 +6,8 @@ import scala.collection.mutable
 
 import hypercube.spark.batch.{QueryReducer, ReducedJoin}
 import hypercube.spark.codegen.InputEvaluationException
-import hypercube.spark.driver.{JoinProgress, MultiwayJoinExecution}
-import hypercube.spark.recognise.{CubeJoin, MultiJoin, Repeatability}
+import hypercube.spark.driver.{BroadcastExecution, JoinProgress, MultiwayJoinExecution}
+import hypercube.spark.recognise.{BroadcastBlock, BroadcastJoins, CubeJoin, JoinBlock, MultiJoin, Repeatability}
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -29,26 +29,32 @@ private final class PreparedJoins(plan: LogicalPlan) {
   private var unprepared = PreparedJoins
     .blocksOf(plan.transformDown { case loop: UnionLoop => loop.anchor })
     .flatMap(PreparedJoins.asPlanned)
-    .filter(_.block.sources.map(_.plan).forall(Repeatability.isPlain))
+    .filter {
+      case cube: CubeJoin => cube.block.sources.map(_.plan).forall(Repeatability.isPlain)
+      case _ => true
+    }
     .distinctBy(_.block)
 
-  /** None for a block that needs other rows first, or that has been taken before. */
-  private def take(block: MultiJoin)(prepare: CubeJoin => () => RDD[InternalRow]): Option[() => RDD[InternalRow]] = {
+  private def prepareAll[T](session: SparkSession, scope: QueryScope)(take: => T): T = {
     preparing.lockInterruptibly()
     try {
       while (unprepared.nonEmpty) {
-        prepared(unprepared.head.block) = prepare(unprepared.head)
+        unprepared.head match {
+          case cube: CubeJoin => prepared(cube.block) = PreparedJoins.prepare(session, scope, cube)
+          case joins: BroadcastJoins => PreparedJoins.announce(session, joins.block)
+        }
         unprepared = unprepared.tail
       }
-      prepared.remove(block)
+      take
     } finally preparing.unlock()
   }
 }
 
 private object PreparedJoins {
   private val byQuery = mutable.WeakHashMap.empty[QueryExecution, PreparedJoins]
+  private val latestRuns = mutable.WeakHashMap.empty[BroadcastBlock, BroadcastExecution]
 
-  private val replacements = mutable.WeakHashMap.empty[MultiJoin, Seq[CubeJoin]]
+  private val replacements = mutable.WeakHashMap.empty[AnyRef, Seq[JoinBlock]]
 
   /** Says that the reduced plan's blocks will run in place of those of the query's own. */
   def replace(written: LogicalPlan, reduced: LogicalPlan): Unit = synchronized {
@@ -65,13 +71,42 @@ private object PreparedJoins {
   /** The block's rows, for the query that this thread works for. */
   def output(session: SparkSession, cube: CubeJoin): RDD[InternalRow] =
     QueryScopes.of(session.sparkContext).inQuery { scope =>
-      val prepared = ofThisQuery(session).flatMap(_.take(cube.block)(prepare(session, scope, _)))
+      val prepared =
+        ofThisQuery(session).flatMap(all => all.prepareAll(session, scope)(all.prepared.remove(cube.block)))
       prepared.getOrElse(prepare(session, scope, cube))()
     }
 
-  private def blocksOf(plan: LogicalPlan): Seq[CubeJoin] = plan.collectWithSubqueries { case cube: CubeJoin => cube }
+  /**
+   * The block's run, with its estimate told. Gathering an input for a second time, as each step of a recursion does,
+   * begins another run.
+   */
+  def broadcast(session: SparkSession, block: BroadcastBlock, input: Option[Int]): BroadcastExecution = {
+    for (all <- ofThisQuery(session)) QueryScopes.of(session.sparkContext).inQuery(all.prepareAll(session, _)(()))
+    block.synchronized {
+      synchronized(latestRuns.get(block)).filter(run => input.forall(run.claim)).getOrElse {
+        val run = announce(session, block)
+        input.foreach(run.claim)
+        run
+      }
+    }
+  }
 
-  private def asPlanned(cube: CubeJoin): Seq[CubeJoin] = synchronized(replacements.getOrElse(cube.block, Seq(cube)))
+  private def announce(session: SparkSession, block: BroadcastBlock): BroadcastExecution = {
+    val run = new BroadcastExecution(session, block)
+    run.announce(listenerOf(session))
+    synchronized(latestRuns(block) = run)
+    run
+  }
+
+  private def listenerOf(session: SparkSession) =
+    QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session)).listener
+
+  private def blocksOf(plan: LogicalPlan): Seq[JoinBlock] = plan.collectWithSubqueries { case joins: JoinBlock =>
+    joins
+  }
+
+  private def asPlanned(joins: JoinBlock): Seq[JoinBlock] = synchronized(
+    replacements.getOrElse(joins.block, Seq(joins)))
 
   private def ofThisQuery(session: SparkSession): Option[PreparedJoins] = for {
     id <- Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
@@ -81,7 +116,7 @@ private object PreparedJoins {
 
   private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin): () => RDD[InternalRow] = {
     val conf = HypercubeSettings.tuning(session.sessionState.conf).copy(isInBatch = QueryReducer.isInBatch(session))
-    val listener = QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session)).listener
+    val listener = listenerOf(session)
     val progress = new JoinProgress(cube.block.round)
     val fallback = new InputErrorFallback(scope)
     try {

@@ -8,7 +8,6 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.{QueryEstimate, QueryReport, ReductionReport}
 import hypercube.spark.driver.{JoinProgress, QueryListener, ReductionProgress}
-import hypercube.spark.recognise.MultiJoin
 
 /** One query's progress and report. Any thread may read it, also after a failure and after closing. */
 final class QueryStats private[spark] (
@@ -18,7 +17,7 @@ final class QueryStats private[spark] (
     extends AutoCloseable {
   private var rounds = Vector.empty[JoinProgress]
   private var reductions = Vector.empty[ReductionProgress]
-  private val knownBlocks = mutable.WeakHashMap.empty[MultiJoin, Unit]
+  private val knownBlocks = mutable.WeakHashMap.empty[AnyRef, Unit]
   private var plannedBlocks = 0
   private var fallbacks = Vector.empty[String]
   private val exchangeRows = mutable.Map.empty[Int, Long]
@@ -114,7 +113,7 @@ final class QueryStats private[spark] (
   }
 
   /** Adaptive execution plans a block again after each stage, and it counts once. */
-  private[spark] def planned(block: MultiJoin): Unit = synchronized {
+  private[spark] def planned(block: AnyRef): Unit = synchronized {
     if (knownBlocks.put(block, ()).isEmpty) plannedBlocks += 1
   }
 

@@ -83,7 +83,7 @@ private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan
       case stage: ShuffleQueryStageExec =>
         val written = stage.mapStats.fold(0L)(_.bytesByPartitionId.sum)
         watch.exchanged(stage.shuffle.id, rows(stage), written - written / executors)
-      case stage: BroadcastQueryStageExec =>
+      case stage: BroadcastQueryStageExec if !stage.broadcast.exists(_.isInstanceOf[BroadcastInputExec]) =>
         val copies = if (session.sparkContext.isLocal) 0 else executors
         watch.exchanged(
           stage.broadcast.id,

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.apache.spark.executor.Executor;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -127,6 +128,35 @@ class LostLayoutTest {
         Outcome.inABatch(spark, RINGS).assertAnswer(expected);
         assertTrue(executors.kill(Collections.min(before)));
         assertTrue(survives(RINGS, estimate -> {}).report().layoutRows() > 0);
+    }
+
+    @Test
+    void whileTheLargestInputStaysInPlace() throws Exception {
+        spark.conf().set("spark.hypercube.stayRows", 1000);
+        String sql = BroadcastJoinsTest.TABLES + BroadcastJoinsTest.STAR;
+        var answer = Outcome.pairwise(spark, sql);
+        var join = new Tripwire(signals, Executor.class, Tripwire.Effect.CRASH).defineIn(spark);
+        var outcome =
+                Outcome.of(spark, sql + " WHERE tripwire(s.id + town) >= 0").assertAnswer(answer);
+        assertTrue(join.wasReached());
+        assertTrue(BroadcastJoinsTest.stays(outcome));
+        assertEquals(64 * (1 + EXECUTORS), outcome.report().estimate().rows());
+        assertTrue(outcome.accuracy() <= 1.5, outcome.report().shuffledRows() + " rows");
+    }
+
+    /** The heavy keys' rows come from every executor, and the others are read where they lie. */
+    @Test
+    void whileGroupsAreAddedUpInPlace() throws Exception {
+        GroupsInPlaceTest.SETTINGS.forEach((name, value) -> spark.conf().set(name, value.toString()));
+        GroupsInPlaceTest.defineIn(spark);
+        String sql = "SELECT payer, date(at), sum(amount), max(hash(payee)) FROM " + GroupsInPlaceTest.BOTH
+                + " GROUP BY 1, 2 HAVING count(DISTINCT payee) >= 2";
+        var answer = Outcome.pairwise(spark, sql);
+        Outcome.of(spark, sql).assertAnswer(answer);
+        var group = new Tripwire(signals, Executor.class, Tripwire.Effect.CRASH).defineIn(spark);
+        var outcome = Outcome.of(spark, sql.replace("hash(payee)", "tripwire(CAST(hash(payee) AS BIGINT))"));
+        assertTrue(group.wasReached());
+        assertTrue(outcome.assertAnswer(answer).report().layoutRows() > 0);
     }
 
     private void chooseWay(boolean inOneCell) {

@@ -66,6 +66,31 @@ public final class EstimateBuilder {
                 notes);
     }
 
+    /**
+     * For a block whose first input stays where it is, while the others are copied to every executor.
+     *
+     * @param keys for each of the others, what it is joined by
+     * @param rows by input. The first is a guess, and the others are ceilings
+     * @param gatherings 1 if the copies go by way of the driver, and otherwise 0
+     */
+    public static JoinEstimate ofBroadcast(
+            List<String> names, List<String> keys, long[] rows, int executors, int gatherings) {
+        int copies = executors + gatherings;
+        long copied = Arrays.stream(rows).skip(1).sum();
+        Map<String, Integer> shares = new LinkedHashMap<>();
+        keys.forEach(key -> shares.put(key, 1));
+        var atoms = IntStream.range(0, rows.length)
+                .mapToObj(input -> input == 0
+                        ? new JoinEstimate.AtomEstimate(names.get(0), List.of(), rows[0], 0)
+                        : new JoinEstimate.AtomEstimate(
+                                names.get(input), List.of(keys.get(input - 1)), rows[input], copies))
+                .toList();
+        String note = "The largest input, %s, stays where it is, and the others are copied to each executor."
+                .formatted(names.get(0));
+        return new JoinEstimate(
+                executors, executors, shares, atoms, copied * copies, copied, rows[0] + copied, 0, 1, List.of(note));
+    }
+
     /** For a block in which some atom has no rows. */
     public JoinEstimate empty() {
         var notes = List.of("An input has no rows that can join, so nothing is shuffled.");

@@ -3,6 +3,7 @@ package hypercube.core.reduce;
 import hypercube.core.layout.LayoutSpec;
 import hypercube.core.reduce.ReductionPlan.Relation;
 import hypercube.core.reduce.ReductionResult.Survivors;
+import hypercube.core.reduce.ShardOperation.CountQuorum;
 import hypercube.core.reduce.ShardOperation.Sample;
 import hypercube.core.reduce.ShardOperation.Settle;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Chooses a reduction's passes, one after another, from the counts that the last has left. Its choices cost time when
@@ -54,7 +56,7 @@ final class PassPlanner {
                         .sum();
     }
 
-    /** Samples one of each set of atoms that have the same table and filters. */
+    /** Samples one of each set of atoms that have the same table and filters, and counts the quorums. */
     List<ShardOperation> first() {
         Map<List<?>, List<Integer>> alike = new LinkedHashMap<>();
         for (int atom = 0; atom < survivors.length; atom++) {
@@ -63,8 +65,10 @@ final class PassPlanner {
                     .add(atom);
         }
         passes = 1;
-        return lastPass =
-                alike.values().stream().<ShardOperation>map(Sample::new).toList();
+        return lastPass = Stream.<ShardOperation>concat(
+                        alike.values().stream().map(Sample::new),
+                        plan.quorums().stream().map(CountQuorum::new))
+                .toList();
     }
 
     /** Empty when the reduction is done. */

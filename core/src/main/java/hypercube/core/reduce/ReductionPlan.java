@@ -22,9 +22,21 @@ public record ReductionPlan(
         List<Link> links,
         List<Lookup> lookups,
         List<InequalityBound> bounds,
+        List<Quorum> quorums,
         Cover cover,
         Limits limits)
         implements Serializable {
+
+    /** A plan without quorums. */
+    public ReductionPlan(
+            List<Relation> atoms,
+            List<Link> links,
+            List<Lookup> lookups,
+            List<InequalityBound> bounds,
+            Cover cover,
+            Limits limits) {
+        this(atoms, links, lookups, bounds, List.of(), cover, limits);
+    }
 
     /**
      * One use of a table.
@@ -90,7 +102,11 @@ public record ReductionPlan(
     }
 
     public ReductionPlan startingFrom(Cover other) {
-        return new ReductionPlan(atoms, links, lookups, bounds, other, limits);
+        return new ReductionPlan(atoms, links, lookups, bounds, quorums, other, limits);
+    }
+
+    public ReductionPlan withQuorums(List<Quorum> others) {
+        return new ReductionPlan(atoms, links, lookups, bounds, List.copyOf(others), cover, limits);
     }
 
     /** The atoms of the components that no lookup leads to. */

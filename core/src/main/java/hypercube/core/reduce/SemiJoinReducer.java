@@ -3,6 +3,7 @@ package hypercube.core.reduce;
 import hypercube.core.exchange.MemoryQueue;
 import hypercube.core.exchange.PeerExchange;
 import hypercube.core.exchange.PriorityThreadPool;
+import hypercube.core.layout.KeySelection;
 import hypercube.core.layout.LocalLayout;
 import hypercube.core.tile.ColumnarRows;
 import java.util.Arrays;
@@ -91,21 +92,29 @@ public final class SemiJoinReducer {
      *
      * @param columns the table's columns that the chunks are to have
      */
-    public Iterator<ColumnarRows> survivors(long id, int atom, int shard, int[] columns) {
+    public Iterator<ColumnarRows> survivors(long id, int atom, int shard, KeySelection keys, int[] columns) {
         Reduction reduction = find(id);
         int copy = reduction.outcome.join().atoms().get(atom).copy();
         int place = layout.assignment().place(shard);
         var keyed = reduction.tables.shard(reduction.plan.atoms().get(atom).table(), copy, place);
         int[] rows = reduction.survivors(place, new AtomCopy(atom, copy));
-        return IntStream.iterate(0, from -> from < rows.length, from -> from + CHUNK_ROWS)
+        int start = reduction.tables.reading(() -> rank(rows, keys.start(keyed.groups())));
+        int end = reduction.tables.reading(() -> rank(rows, keys.end(keyed.groups())));
+        return IntStream.iterate(start, from -> from < end, from -> from + CHUNK_ROWS)
                 .mapToObj(from -> reduction.tables.reading(
-                        () -> keyed.gather(columns, rows, from, Math.min(CHUNK_ROWS, rows.length - from))))
+                        () -> keyed.gather(columns, rows, from, Math.min(CHUNK_ROWS, end - from))))
                 .iterator();
     }
 
     /** Completes when this member has ended the reduction, which may be a moment after another has. */
     public CompletableFuture<ReductionResult> ended(long id) {
         return find(id).outcome.copy();
+    }
+
+    /** How many of the sorted rows come before this one. */
+    private static int rank(int[] rows, int row) {
+        int found = Arrays.binarySearch(rows, row);
+        return found < 0 ? -found - 1 : found;
     }
 
     private Reduction find(long id) {

@@ -21,6 +21,14 @@ sealed interface ShardOperation {
         }
     }
 
+    /** Scans the members of a quorum, and keeps the rows that have it. */
+    record CountQuorum(Quorum quorum) implements ShardOperation {
+        @Override
+        public List<AtomCopy> changes() {
+            return quorum.members().stream().map(Quorum.Member::rows).toList();
+        }
+    }
+
     /** Tells the twins in another copy which of an atom's rows are live. They hear it, and count, in the next pass. */
     record Transfer(AtomCopy from, int toCopy) implements ShardOperation {
         AtomCopy to() {

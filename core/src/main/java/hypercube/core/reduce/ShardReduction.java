@@ -65,6 +65,8 @@ final class ShardReduction implements ShardRevision.Host {
                 sample(sample.alike().get(0), counts);
             } else if (operation instanceof ShardOperation.Scan scan) {
                 scan(scan.rows());
+            } else if (operation instanceof ShardOperation.CountQuorum count) {
+                countQuorum(count.quorum(), count.changes());
             } else if (operation instanceof ShardOperation.Revise revise) {
                 counts.setMatchingPairs(
                         index, new ShardRevision(revise, this).run(layout.spec().shards(), live::put));
@@ -143,6 +145,14 @@ final class ShardReduction implements ShardRevision.Host {
         Arrays.setAll(rows, index -> covered == null ? rows[index] : covered[rows[index]]);
         long passing = filters.get(atom).keep(shard, rows, rows.length);
         counts.set(first, Figure.FILTERED_ROWS, passing * population / Math.max(1, rows.length));
+    }
+
+    private void countQuorum(Quorum quorum, List<AtomCopy> members) {
+        members.stream().filter(rows -> !live.containsKey(rows)).forEach(this::scan);
+        var shards = members.stream().map(this::shard).toList();
+        var kept =
+                new QuorumFilter(quorum, shards, members.stream().map(live::get).toList()).apply();
+        IntStream.range(0, members.size()).forEach(member -> live.put(members.get(member), kept.get(member)));
     }
 
     private void scan(AtomCopy rows) {

@@ -3,6 +3,7 @@ package hypercube.core.reduce;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import hypercube.core.exchange.PriorityThreadPool;
+import hypercube.core.layout.KeySelection;
 import hypercube.core.layout.KeyedShard;
 import hypercube.core.layout.LayoutBuilder;
 import hypercube.core.layout.LayoutStorage;
@@ -132,7 +133,7 @@ final class InMemoryMembers implements AutoCloseable {
         List<Integer> numbers = new ArrayList<>();
         for (int shard = 0; shard < assignment.shards(); shard++) {
             reducers.get(assignment.owner(shard))
-                    .survivors(id, atom, shard, columns)
+                    .survivors(id, atom, shard, KeySelection.ALL, columns)
                     .forEachRemaining(chunk -> {
                         for (int row = 0; row < chunk.size(); row++) {
                             int number = (int) chunk.words(TestTable.ID)[row];

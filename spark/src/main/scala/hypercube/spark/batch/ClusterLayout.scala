@@ -3,14 +3,16 @@ package hypercube.spark.batch
 import java.util.concurrent.{CompletableFuture, ConcurrentHashMap}
 
 import scala.annotation.tailrec
+import scala.collection.concurrent.TrieMap
 import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.DriverRuntime
-import hypercube.spark.recognise.PlanEquivalence
+import hypercube.spark.recognise.{PlanEquivalence, TableKey, TableSnapshot}
 import org.apache.spark.sql.catalyst.expressions.Expression
+import org.apache.spark.sql.classic.SparkSession
 import org.slf4j.LoggerFactory
 
 /**
@@ -26,6 +28,7 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   /** Executors that could not reach each other, and until when they are left out. */
   private val cutOff = new ConcurrentHashMap[String, Deadline]().asScala
 
+  private val repeats = TrieMap.empty[(TableSnapshot, TableKey), Int]
   private val predicateIds = new java.util.LinkedHashMap[Any, Long](16, 0.75f, true)
   private var predicates = 0L
 
@@ -67,6 +70,10 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
       (table, PlanEquivalence.key(condition), condition.collect { case part => part.dataType }, settings),
       _ => { predicates += 1; predicates })
   }
+
+  /** Counted once for the layout, by the first query that asks. */
+  def mostRowsOfAValue(session: SparkSession, table: TableSnapshot, key: TableKey): Int =
+    repeats.getOrElseUpdate(table -> key, KeyStatistics.mostRowsOfAValue(session, table, key))
 
   private def change(update: => Unit): Unit = synchronized {
     update

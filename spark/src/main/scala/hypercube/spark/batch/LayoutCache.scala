@@ -92,7 +92,7 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
   }
 
   private def findOrDesign(session: SparkSession, joins: Seq[ScanGraph], cluster: ClusterSize, conf: HypercubeConf) = {
-    val wanted = LayoutDesigner.copies(joins)
+    val wanted = LayoutDesigner.copies(session, joins)
     val known = layouts.filter(_.isWorthAwaiting).find { layout =>
       wanted.forall(copies => layout.definition.wanted.exists(_.serves(copies))) &&
       conf.shards.forall(_ == layout.definition.spec.shards)

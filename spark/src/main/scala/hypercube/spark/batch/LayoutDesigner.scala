@@ -35,8 +35,12 @@ private object LayoutDesigner {
   /** A table that is so many times smaller has too few keys to be worth grouping the larger by, as with a currency. */
   private val SmallTableRatio = 100
 
-  def copies(queries: Seq[ScanGraph]): Seq[TableCopies] = {
-    val wanted = queries.flatMap(keysOf).filterNot(_.table.isComputed)
+  /** Grouping in place saves about as much as a copy costs, so it takes a few such queries to pay for one. */
+  private val GroupingsWorthACopy = 3
+
+  def copies(session: SparkSession, queries: Seq[ScanGraph]): Seq[TableCopies] = {
+    val joined = queries.flatMap(keysOf).filterNot(_.table.isComputed)
+    val wanted = joined ++ groupKeys(session, queries, joined)
     val reads = queries.flatMap(_.atoms.map(_.read)).groupBy(_.table)
     val measures = queries.flatMap(measuresOf).groupMap(_._1)(_._2)
     wanted.groupBy(_.table).toSeq.sortBy { case (table, _) => (-table.rows, table.id) }.map { case (table, uses) =>
@@ -152,6 +156,28 @@ private object LayoutDesigner {
 
   private def meetingsOf(query: ScanGraph): Seq[Seq[Hop]] =
     query.joins ++ query.lookups.map(lookup => lookup.sources ++ lookup.targets)
+
+  /**
+   * The keys of the groupings that no join's key serves, once for each query. A key with few values would crowd a few
+   * shards, and its groups are cheaply merged by Spark.
+   */
+  private def groupKeys(session: SparkSession, queries: Seq[ScanGraph], joined: Seq[KeyUse]): Seq[KeyUse] = {
+    val offered = joined.filter(_.meetsAPeer).distinct.groupMap(_.table)(_.key)
+    val uses = queries.flatMap(
+      _.atoms
+        .flatMap { atom =>
+          val unserved = atom.groupings
+            .filterNot(_ => atom.read.table.isComputed)
+            .filter(_.best(offered.getOrElse(atom.read.table, Nil)).isEmpty)
+          unserved.map(groupings => KeyUse(atom.read.table, groupings.common, meetsAPeer = true, meetsComputed = false))
+        }
+        .distinct)
+    val worthIt = mostFrequent(uses).collect {
+      case (use, count) if count >= GroupingsWorthACopy && KeyStatistics.hasManyValues(session, use.table, use.key) =>
+        use
+    }
+    uses.filter(worthIt.contains)
+  }
 
   /**
    * The columns that a bound compares with another row's. A time counts twice, since a row's other times mostly lie near

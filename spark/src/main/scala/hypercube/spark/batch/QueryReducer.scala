@@ -10,7 +10,7 @@ import scala.util.control.NonFatal
 
 import hypercube.core.reduce._
 import hypercube.spark.codegen.SessionSettings
-import hypercube.spark.driver.{DriverRuntime, HypercubeConf, QueryListener, ReductionProgress}
+import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeConf, QueryListener, ReductionProgress}
 import hypercube.spark.recognise.scans.{OpenBlock, OpenedPlan, ScanGraph}
 import hypercube.spark.scope.QueryScope
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -51,7 +51,7 @@ private[spark] final class QueryReducer(
   /** The reduced plan, or a note on why there is none if that may surprise. */
   private def reduce(opened: LogicalPlan, graph: ScanGraph): Either[Option[String], ReducedPlan] = try {
     for {
-      layout <- layoutFor(opened).filterOrElse(mayLink(graph, _), None)
+      layout <- layoutFor(opened).filterOrElse(mayHelp(graph, _), None)
       folded = new ScalarSubqueries(session, scope).foldedInto(opened)
       known = if (folded eq opened) graph else ScanGraph.of(folded)
       reduced <- Using.resource(layout.use())(_ => reduce(folded, known, layout, QueryReducer.Tries))
@@ -60,8 +60,8 @@ private[spark] final class QueryReducer(
     case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
   } finally progress.end()
 
-  private def mayLink(graph: ScanGraph, layout: ClusterLayout): Boolean =
-    new ReductionPlanner(graph, layout, layout.definition, settings).hasLinks ||
+  private def mayHelp(graph: ScanGraph, layout: ClusterLayout): Boolean =
+    new ReductionPlanner(graph, layout, layout.definition, settings).isOfUse ||
       LayoutDesigner.temporaryCopies(graph, layout.definition).nonEmpty
 
   /** Only a query of a batch waits for a layout. */
@@ -99,7 +99,7 @@ private[spark] final class QueryReducer(
           built <- generation.toRight(None)
           tables = { progress.end(); QueryTables.of(opened, graph, layout, built, scope, listener) }
           planner = new ReductionPlanner(graph, layout, tables.definition, settings)
-          _ <- Either.cond(planner.hasLinks, (), tables.notes.lastOption)
+          _ <- Either.cond(planner.isOfUse, (), tables.notes.lastOption)
           reduced <- reduceOn(opened, planner, tables, layout, built, isRepeat = tries < QueryReducer.Tries)
         } yield reduced)
       } catch {
@@ -120,8 +120,9 @@ private[spark] final class QueryReducer(
       f"The tables were laid out first, for this query and the next: ${cost.rows}%,d rows were moved in " +
         f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."
     }
-    val plan = planner.plan(tables.summaries, limits(layout, coversOthers = false))
-    val cover = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty).flatMap(_.coverFor(plan).toScala)
+    val linked = planner.plan(tables.summaries, limits(layout, coversOthers = false))
+    val cover = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty).flatMap(_.coverFor(linked).toScala)
+    val plan = linked.withQuorums(planner.quorums(layout.mostRowsOfAValue(session, _, _)).asJava)
     progress.reducing(ReductionCeilings.of(plan, cover.toJava, layout.definition.spec.shards))
     val start = System.nanoTime
     val (reduction, run, covering) =
@@ -146,7 +147,8 @@ private[spark] final class QueryReducer(
       val notes = lost.toSeq ++ built ++ tables.notes ++ covering.map(QueryReducer.describe(_, run.ofCover)) :+
         s"Semi-joins over the layout ${QueryReducer.describe(run.result)}."
       progress.reduced(run.result.filterBytes, run.result.passes, (System.nanoTime - start) / 1000000, notes)
-      Right(ReducedPlan.of(opened, planner.graph.cutsGroups, survivors, placement))
+      val broadcasts = BroadcastExecution.planner(runtime, conf, session.sessionState.conf)
+      Right(ReducedPlan.of(opened, planner.graph.cutsGroups, survivors, placement, broadcasts))
     } else {
       reduction.release()
       Left(Some(s"semi-joins ${QueryReducer.describe(run.result)}"))

@@ -2,9 +2,11 @@ package hypercube.spark.batch
 
 import hypercube.spark.executor.CellAccount
 import hypercube.spark.recognise._
-import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock}
-import org.apache.spark.sql.catalyst.expressions.{Equality, Expression}
+import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock, OpenedPlan}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.optimizer.ColumnPruning
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
+import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.SQLExecution
 
 /**
@@ -17,13 +19,21 @@ private[spark] final case class ReducedPlan(plan: LogicalPlan, survivors: Surviv
 private object ReducedPlan {
 
   /** @param cutsGroups as in the plan's `ScanGraph` */
-  def of(opened: LogicalPlan, cutsGroups: Boolean, survivors: Survivors, placement: SurvivorPlacement): ReducedPlan = {
-    val rewriter = new Rewriter(survivors, placement)
+  def of(
+      opened: LogicalPlan,
+      cutsGroups: Boolean,
+      survivors: Survivors,
+      placement: SurvivorPlacement,
+      broadcasts: Option[BroadcastPlanner]): ReducedPlan = {
+    val rewriter = new Rewriter(survivors, placement, broadcasts)
     val cells = opened.collect { case block: OpenBlock if placement.isSingleCell(block) => block }
     ReducedPlan(rewriter.closed(opened, None), survivors, cutsGroups || cells.exists(rewriter.mayFailEarly))
   }
 
-  private final class Rewriter(survivors: Survivors, placement: SurvivorPlacement) {
+  private final class Rewriter(
+      survivors: Survivors,
+      placement: SurvivorPlacement,
+      broadcasts: Option[BroadcastPlanner]) {
     private val execution = Option(survivors.runtime.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
 
     /** @param ledger that of the single cell which the plan is an input of */
@@ -33,7 +43,10 @@ private object ReducedPlan {
           val account = ledger.map(CellAccount(_, execution, survivors.counts(atom).rows))
           if (placement.isGathered(scan)) survivors.gathered(scan, atom, account) else survivors.inPlace(scan, atom)
         }
-      case open: OpenBlock => open.cube.copy(block = reduced(open))(open.cube.written)
+      case open: OpenBlock =>
+        val block = reduced(open)
+        val cube = open.cube.copy(block = block)(open.cube.written)
+        if (placement.isSingleCell(open)) cube else inPlace(open, cube).getOrElse(cube)
       case _ => plan.mapChildren(closed(_, ledger))
     }
 
@@ -55,6 +68,27 @@ private object ReducedPlan {
             .forall(test => TableRead.isQuick(test) || FlattenedJoins.cannotFail(test))
         case step => !step.expressions.forall(FlattenedJoins.cannotFail)
       })
+    }
+
+    /** The block with its largest input left where it is, if the others have become small enough to copy. */
+    private def inPlace(open: OpenBlock, cube: CubeJoin): Option[LogicalPlan] = {
+      val inputs = OpenBlock(cube.block.sources.map(_.plan))(open.cube, open.block).inputs
+      val values = cube.totals.fold[Seq[Expression]](open.block.output)(_.ofOne(open.block.output))
+      val columns = values.zip(cube.output).map[NamedExpression] {
+        case (column: Attribute, as) if column.exprId == as.exprId => column
+        case (value, as) => Alias(value, as.name)(as.exprId)
+      }
+      for {
+        planner <- broadcasts if planner.canStay(open.joins.copy(inputs = inputs))
+        joins <- planner.plan(open.joins.copy(inputs = inputs.lazyZip(open.children).map(optimised)), columns, cube)
+      } yield ColumnPruning(joins)
+    }
+
+    /** An input in which no scan has been opened or replaced is still as the block found it. */
+    private def optimised(input: LogicalPlan, opened: LogicalPlan): LogicalPlan = opened match {
+      case scan: NumberedScan if placement.atomOf.contains(scan.number) => input
+      case _ if opened.children.nonEmpty && OpenedPlan.scansOf(opened).nonEmpty => input
+      case _ => OpenedPlan.finished(SparkSession.active, input)
     }
 
     private def reduced(open: OpenBlock): ReducedJoin = {

@@ -4,11 +4,11 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.layout.LocalLayout
 import hypercube.core.query.InequalityBound
-import hypercube.core.reduce.{AtomCopy, OrderDistances, ReductionPlan, RowPredicate}
+import hypercube.core.reduce.{AtomCopy, OrderDistances, Quorum, ReductionPlan, RowPredicate}
 import hypercube.core.tile.RangeFilter
 import hypercube.spark.codegen.{LayoutPredicate, SessionSettings}
-import hypercube.spark.recognise.scans.{AtomBound, Hop, ScanAtom, ScanGraph}
-import hypercube.spark.recognise.{TableKey, TableRead}
+import hypercube.spark.recognise.scans.{AtomBound, Hop, ScanAtom, ScanGraph, UnionHop}
+import hypercube.spark.recognise.{TableKey, TableRead, TableSnapshot}
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
 
 /**
@@ -44,13 +44,45 @@ private final class ReductionPlanner(
   /** Whether any atom can thin another. */
   def hasLinks: Boolean = links.nonEmpty || lookups.nonEmpty
 
+  /** Whether the query gains by reading the layout, where rows are thinned or lie in their groups. */
+  def isOfUse: Boolean = hasLinks || atoms.indices.exists(groupedCopy(_).isDefined)
+
+  /** The copy in which the atom's rows must be read, so that groupings above it can run in place. */
+  def groupedCopy(planned: Int): Option[Int] = {
+    val keys = copiesOf(atoms(planned).read).keys
+    atoms(planned).groupings.flatMap(_.best(keys)).map(keys.indexOf)
+  }
+
+  def heavyKeys: Array[Long] = layout.definition.spec.heavyKeys
+
+  def keyOf(planned: Int, copy: Int): TableKey = copiesOf(atoms(planned).read).keys(copy)
+
+  /** @param mostRowsOfAValue of a key of a table */
+  def quorums(mostRowsOfAValue: (TableSnapshot, TableKey) => Int): Seq[Quorum] = for {
+    quorum <- graph.quorums
+    (_, members) <- endsOf(UnionHop(quorum.hops.map(Seq(_)))).maxByOption { case (variables, _) =>
+      variables.size -> variables.min
+    }
+    if quorum.lookups.forall { case (table, _) => !table.isComputed && table.rows <= KeyStatistics.MostCountedRows }
+    rows = quorum.lookups
+      .map(mostRowsOfAValue.tupled)
+      .foldLeft(quorum.rows)((rows, repeats) => (rows - 1) / repeats + 1)
+    if rows > 1
+  } yield {
+    val counted = members.zipWithIndex.map { case (member, hop) =>
+      val time = quorum.times.flatMap { case (columns, _) => copiesOf(atoms(member.atom).read).columnOf(columns(hop)) }
+      new Quorum.Member(member, time.getOrElse(-1))
+    }
+    new Quorum(copied(counted), rows, quorum.times.fold(Quorum.Clock.SAME_WORD)(_._2), quorum.keepsWholeKeys)
+  }
+
   /** Whether the atom, as the plan numbers it, is thinned by any other. */
   def isLinked(atom: Int): Boolean =
     links.flatten.flatten.exists(_.atom == atom) || lookups.exists(_.target.atom == atom)
 
   /** @param tables what is known of the values in each of the layout's tables */
   def plan(tables: Seq[LocalLayout.TableSummary], limits: ReductionPlan.Limits): ReductionPlan = new ReductionPlan(
-    copied(atoms.map(relation)),
+    copied(atoms.indices.map(relation)),
     plannedLinks,
     copied(lookups),
     copied(bounds(tables)),
@@ -68,7 +100,8 @@ private final class ReductionPlanner(
   def rowBytes(planned: Int): Double =
     definition.tables(indexOf(atoms(planned).read)).sample.unpackedRowBytes(columns(planned))
 
-  private def relation(atom: ScanAtom): ReductionPlan.Relation = {
+  private def relation(planned: Int): ReductionPlan.Relation = {
+    val atom = atoms(planned)
     val (read, copies) = (atom.read, copiesOf(atom.read))
     val ranges = read.ranges.map(range => new RangeFilter(copies.columnOf(range.column).get, range.low, range.high))
     val predicates = read.predicates.map[RowPredicate] { condition =>
@@ -80,7 +113,9 @@ private final class ReductionPlanner(
         settings
       )
     }
-    val readCopy = if (atom.isRead) ReductionPlan.Relation.ANY_COPY else ReductionPlan.Relation.NEVER_READ
+    val readCopy =
+      if (atom.isRead) groupedCopy(planned).getOrElse(ReductionPlan.Relation.ANY_COPY)
+      else ReductionPlan.Relation.NEVER_READ
     new ReductionPlan.Relation(indexOf(read), copies.table.rows, copied(ranges), copied(predicates), readCopy)
   }
 

@@ -29,7 +29,13 @@ private final class SurvivorPlacement(planner: ReductionPlanner, result: Reducti
 
   /** A scan that is small enough is gathered whatever becomes of the others, since that spares a task on each executor. */
   def isGathered(scan: NumberedScan): Boolean = atomOf.get(scan.number).exists { atom =>
-    gathersAll || result.paths <= MostPathsInOneTask && bytesOf(atom) <= cellBytes / atomOf.size
+    gathersAll || result.paths <= MostPathsInOneTask && groupedWith(atom).forall(bytesOf(_) <= cellBytes / atomOf.size)
+  }
+
+  /** Atoms that meet in one grouping must all be gathered, or all be read where they lie. */
+  private def groupedWith(atom: Int): Seq[Int] = {
+    def grouping(own: Int) = planner.atoms(own).groupings.map(_.lowest)
+    atom +: planner.atoms.indices.filter(other => grouping(atom).isDefined && grouping(other) == grouping(atom))
   }
 
   /** The paths were counted only along links, so an input that none ties to the largest must be a small table. */

@@ -1,5 +1,6 @@
 package hypercube.spark.batch
 
+import hypercube.core.layout.KeySelection
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.executor.{CellAccount, SingleCellJoin, SurvivorFetcher}
 import hypercube.spark.scope.{LeasedRdd, ScratchLease}
@@ -20,6 +21,9 @@ private object SurvivorReading {
   final case class InOneTask(cell: Option[CellAccount]) extends SurvivorReading
 }
 
+/** What one partition of a [[SurvivorRdd]] reads. */
+private final case class ShardGroup(shards: Seq[Int], keys: KeySelection = KeySelection.ALL)
+
 /**
  * One atom's survivors.
  *
@@ -33,7 +37,7 @@ private final class SurvivorRdd(
     atom: Int,
     columnCount: Int,
     reading: SurvivorReading,
-    @transient private val groups: Seq[(Seq[Int], Option[String])],
+    @transient private val groups: Seq[(ShardGroup, Option[String])],
     @transient val service: SurvivorService,
     @transient val lease: ScratchLease)
     extends RDD[ColumnarRows](owner, Nil)
@@ -43,22 +47,22 @@ private final class SurvivorRdd(
   override def storedRows: Seq[ReplicatedRdd[_]] = service.reduction.temporary.map(_.rows)
 
   override protected def getPartitions: Array[Partition] =
-    groups.zipWithIndex.map { case ((shards, _), index) => SurvivorRdd.Shards(index, shards.toArray) }.toArray
+    groups.zipWithIndex.map { case ((group, _), index) => SurvivorRdd.Shards(index, group) }.toArray
 
   override protected def getPreferredLocations(partition: Partition): Seq[String] = groups(partition.index)._2.toSeq
 
   override def compute(partition: Partition, task: TaskContext): Iterator[ColumnarRows] = {
-    val shards = partition.asInstanceOf[SurvivorRdd.Shards].shards.toSeq
-    def fetcher = new SurvivorFetcher(handler, atom, columnCount, task)
+    val ShardGroup(shards, keys) = partition.asInstanceOf[SurvivorRdd.Shards].group
+    def fetcher = new SurvivorFetcher(handler, atom, keys, columnCount, task)
     reading match {
-      case SurvivorReading.InPlace => shards.iterator.flatMap(shard => fetcher.chunks(Seq(shard)))
+      case SurvivorReading.InPlace => shards.iterator.flatMap(shard => fetcher.chunks(shard))
       case SurvivorReading.InOneTask(cell) => Iterator(fetcher.all(shards, cell)).filter(_.size > 0)
     }
   }
 }
 
 private object SurvivorRdd {
-  private final case class Shards(index: Int, shards: Array[Int]) extends Partition
+  private final case class Shards(index: Int, group: ShardGroup) extends Partition
 }
 
 /**

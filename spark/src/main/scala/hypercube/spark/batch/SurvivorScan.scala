@@ -2,22 +2,29 @@ package hypercube.spark.batch
 
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.{ColumnarRowView, GeneratedCode}
-import hypercube.spark.recognise.CubeJoin
+import hypercube.spark.recognise.{CountedScan, CubeJoin}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, BoundReference, Expression}
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
 import org.apache.spark.sql.catalyst.plans.JoinType
 import org.apache.spark.sql.catalyst.plans.logical.statsEstimation.EstimationUtils
-import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Statistics}
 import org.apache.spark.sql.catalyst.plans.physical.{AllTuples, Distribution, Partitioning, SinglePartition}
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
 import org.apache.spark.sql.execution.joins.ShuffledHashJoinExec
-import org.apache.spark.sql.execution.{BinaryExecNode, LeafExecNode, SparkPlan}
+import org.apache.spark.sql.execution.{BinaryExecNode, InputRDDCodegen, LeafExecNode, SparkPlan}
 
 /** Stands for a scan of a table, and gives only the rows that a reduction has kept. */
-final case class SurvivorScan(output: Seq[Attribute], rows: RDD[ColumnarRows], count: Long, isOneTask: Boolean)
-    extends LeafNode {
+final case class SurvivorScan(
+    output: Seq[Attribute],
+    rows: RDD[ColumnarRows],
+    count: Long,
+    tableName: String,
+    partitioning: Partitioning)
+    extends CountedScan {
+  def isOneTask: Boolean = partitioning == SinglePartition
+
   override def computeStats(): Statistics = Statistics(EstimationUtils.getOutputSize(output, count.max(1)))
 
   override protected def stringArgs: Iterator[Any] = Iterator(output, count)
@@ -34,21 +41,22 @@ object SurvivorScan {
   }
 }
 
-final case class SurvivorScanExec(output: Seq[Attribute], @transient rows: RDD[ColumnarRows], isOneTask: Boolean)
-    extends LeafExecNode {
-  override def outputPartitioning: Partitioning = if (isOneTask) SinglePartition else super.outputPartitioning
+/** In a generated loop, a column is read from its chunk only when an expression asks for it. */
+final case class SurvivorScanExec(
+    output: Seq[Attribute],
+    @transient rows: RDD[ColumnarRows],
+    override val outputPartitioning: Partitioning)
+    extends LeafExecNode
+    with InputRDDCodegen {
+  @transient override lazy val inputRDD: RDD[InternalRow] = rows.flatMap(new ColumnarRowView(_).all)
+
+  override protected val createUnsafeProjection = true
 
   override protected def stringArgs: Iterator[Any] = Iterator(output)
 
   override protected def doExecute(): RDD[InternalRow] = {
     val columns = output.zipWithIndex.map { case (column, at) => BoundReference(at, column.dataType, column.nullable) }
-    rows.mapPartitions { chunks =>
-      val project = GeneratedCode.projection(columns)
-      chunks.flatMap { chunk =>
-        val view = new ColumnarRowView(chunk)
-        Iterator.tabulate(chunk.size)(row => project(view.at(row)))
-      }
-    }
+    inputRDD.mapPartitions(_.map(GeneratedCode.projection(columns)))
   }
 }
 

@@ -2,13 +2,16 @@ package hypercube.spark.batch
 
 import scala.jdk.CollectionConverters._
 
+import hypercube.core.layout.KeySelection
 import hypercube.core.reduce.ReductionResult
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.driver.{DriverRuntime, QueryListener, ReducedInput}
 import hypercube.spark.executor.CellAccount
+import hypercube.spark.inplace.ShardPartitioning
 import hypercube.spark.recognise.scans.NumberedScan
 import hypercube.spark.scope.{QueryScope, ScratchLease}
 import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, SinglePartition, UnknownPartitioning}
 
 /** What a reduction has left of a query's scans, and the ways for tasks to read it. Atoms are numbered as in its plan. */
 private[spark] final class Survivors private[batch] (
@@ -41,33 +44,62 @@ private[spark] final class Survivors private[batch] (
   /** All in one partition. */
   private[batch] def gathered(scan: NumberedScan, atom: Int, cell: Option[CellAccount]): SurvivorScan = {
     val shards = if (counts(atom).rows == 0) Nil else 0 until assignment.shards
-    SurvivorScan(scan.output, rdd(atom, SurvivorReading.InOneTask(cell), Seq(shards)), counts(atom).rows, true)
+    scanOf(scan, atom, rdd(atom, SurvivorReading.InOneTask(cell), Seq(ShardGroup(shards))), SinglePartition)
   }
 
-  /** Each executor's shards, in as many partitions as are worth a task. */
-  private[batch] def inPlace(scan: NumberedScan, atom: Int): SurvivorScan = {
-    val tasks = 1 + counts(atom).rows / assignment.members / Survivors.TaskRows
-    val groups =
-      (0 until assignment.shards).groupBy(shard => assignment.owner(shard) -> assignment.place(shard) % tasks)
-    SurvivorScan(scan.output, rdd(atom, SurvivorReading.InPlace, groups.values.toSeq), counts(atom).rows, false)
+  /**
+   * Where they lie. If a grouping above wants each key whole, a heavy key has a partition of its own, to which its rows
+   * come from all shards.
+   */
+  private[batch] def inPlace(scan: NumberedScan, atom: Int): SurvivorScan = planner.groupedCopy(atom) match {
+    case Some(_) =>
+      val key = planner.keyOf(atom, counts(atom).copy).columns.map { case (ordinal, _) =>
+        scan.output.find(scan.table.ordinalOf(_).contains(ordinal))
+      }
+      val partitioning =
+        if (key.contains(None)) UnknownPartitioning(0) else ShardPartitioning(key.flatten, wholeKeys.size, handler)
+      scanOf(scan, atom, rdd(atom, SurvivorReading.InPlace, wholeKeys), partitioning)
+    case None =>
+      val groups = byOwner(counts(atom).rows).map(ShardGroup(_))
+      scanOf(scan, atom, rdd(atom, SurvivorReading.InPlace, groups), UnknownPartitioning(0))
   }
 
   /** For a grid's passes, which read the shards without a copy. */
   private[batch] def byShard(atom: Int): ReducedInput = {
     val shards = 0 until assignment.shards
     ReducedInput(
-      rdd(atom, SurvivorReading.InPlace, shards.map(Seq(_))),
+      rdd(atom, SurvivorReading.InPlace, shards.map(shard => ShardGroup(Seq(shard)))),
       service.firstLocation(atom).survivors,
       shards.map(shard => run.generation.executors(assignment.owner(shard))),
       counts(atom).filteredRows
     )
   }
 
-  private def rdd(atom: Int, reading: SurvivorReading, groups: Seq[Seq[Int]]): RDD[ColumnarRows] = {
-    val located = groups.map { shards =>
-      shards -> shards.headOption.filter(_ => reading == SurvivorReading.InPlace).map { shard =>
-        val owner = run.generation.members(assignment.owner(shard))
-        runtime.scheduler.locationOf(owner.host, owner.executor)
+  /** The same for every atom, so that the branches of a union are placed alike. Heavy keys are first, as they take longest. */
+  private lazy val wholeKeys: Seq[ShardGroup] = {
+    val rows = counts.indices.filter(planner.groupedCopy(_).isDefined).map(counts(_).rows).max
+    val heavy = planner.heavyKeys.indices.map(key => ShardGroup(0 until assignment.shards, new KeySelection(key)))
+    heavy ++ byOwner(rows * Survivors.GroupingCost).map(ShardGroup(_, KeySelection.ORDINARY))
+  }
+
+  /** Each executor's shards, in as many groups as are worth a task. */
+  private def byOwner(rows: Long): Seq[Seq[Int]] = {
+    val tasks = 1 + rows / assignment.members / Survivors.TaskRows
+    (0 until assignment.shards)
+      .groupBy(shard => assignment.owner(shard) -> assignment.place(shard) % tasks)
+      .values
+      .toSeq
+  }
+
+  private def scanOf(scan: NumberedScan, atom: Int, rows: RDD[ColumnarRows], partitioning: Partitioning) =
+    SurvivorScan(scan.output, rows, counts(atom).rows, scan.table.name, partitioning)
+
+  private def rdd(atom: Int, reading: SurvivorReading, groups: Seq[ShardGroup]): RDD[ColumnarRows] = {
+    val located = groups.map { group =>
+      group -> group.shards.headOption.filter(_ => reading == SurvivorReading.InPlace && group.keys.heavyKey < 0).map {
+        shard =>
+          val owner = run.generation.members(assignment.owner(shard))
+          runtime.scheduler.locationOf(owner.host, owner.executor)
       }
     }
     new SurvivorRdd(runtime.context, handler, atom, columns(atom).length, reading, located, service, lease)
@@ -76,4 +108,7 @@ private[spark] final class Survivors private[batch] (
 
 private object Survivors {
   private val TaskRows = 500000L
+
+  /** Grouping a row costs so many times what reading it does, and a small hash table stays in the cache. */
+  private val GroupingCost = 4
 }

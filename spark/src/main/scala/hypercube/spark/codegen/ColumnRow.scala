@@ -88,6 +88,16 @@ final class ColumnarRowView(rows: ColumnarRows) extends ColumnRow {
     this
   }
 
+  /** This view, at each row in turn. */
+  def all: Iterator[InternalRow] = new scala.collection.AbstractIterator[InternalRow] {
+    private var following = 0
+    override def hasNext: Boolean = following < rows.size
+    override def next(): InternalRow = {
+      following += 1
+      at(following - 1)
+    }
+  }
+
   override def numFields: Int = columns.length
   override protected def column(ordinal: Int): WordColumn = columns(ordinal)
   override protected def row(ordinal: Int): Int = current

@@ -9,6 +9,7 @@ final case class HypercubeConf(
     prune: Boolean,
     reduce: Boolean,
     share: Boolean,
+    stayRows: Option[Long],
     shards: Option[Int],
     layoutBytes: Option[Long],
     layoutScratchBytes: Option[Long],

@@ -72,7 +72,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
 
   private[executor] def round(id: Int): ExecutorJoinState = rounds.getOrElseUpdate(id, new ExecutorJoinState(id, this))
 
-  private[executor] def ask[T](round: Int, request: DriverRequest): T =
+  private[spark] def ask[T](round: Int, request: DriverRequest): T =
     MessageSerializer.read[Any](rpc.ask(MessageSerializer.write((round, request)))) match {
       case FailureReply(cause) => throw MessageSerializer.read[Throwable](cause)
       case answer => answer.asInstanceOf[T]

@@ -100,7 +100,7 @@ private final class LayoutMember(
   /** Another member may have ended the reduction a moment before this one does, so this may wait for that moment. */
   def survivors(set: SurvivorSet, shard: Int): Iterator[ColumnarRows] = {
     reducer.join().ended(set.reduction).get()
-    reducer.join().survivors(set.reduction, set.atom, shard, set.columns).asScala
+    reducer.join().survivors(set.reduction, set.atom, shard, set.keys, set.columns).asScala
   }
 
   def close(): Unit = {

@@ -1,6 +1,6 @@
 package hypercube.spark.executor
 
-import hypercube.core.layout.{LayoutSpec, LocalLayout}
+import hypercube.core.layout.{KeySelection, LayoutSpec, LocalLayout}
 import hypercube.core.reduce.ReductionPlan
 import hypercube.spark.codegen.SessionSettings
 import org.apache.spark.sql.catalyst.expressions.Expression
@@ -78,7 +78,12 @@ final case class LayoutFailure(reason: String, isLayoutLost: Boolean, cutOff: Se
  *
  * @param columns the layout's columns that are wanted
  */
-final case class SurvivorSet(generation: Int, reduction: Long, atom: Int, columns: Array[Int])
+final case class SurvivorSet(
+    generation: Int,
+    reduction: Long,
+    atom: Int,
+    columns: Array[Int],
+    keys: KeySelection = KeySelection.ALL)
 
 /** Which executors hold the survivors. They have the shards in turn. */
 final case class SurvivorLocation(survivors: SurvivorSet, members: Seq[PeerAddress])

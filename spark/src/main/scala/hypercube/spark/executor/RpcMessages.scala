@@ -59,6 +59,9 @@ object DriverRequest {
   final case class ChargeSurvivors(rows: Long, reader: Long) extends DriverRequest
   final case class CellFetched(bytes: Long) extends DriverRequest
   final case class CellFailed(reader: Long, cause: Array[Byte]) extends DriverRequest
+
+  /** Asks leave for an executor to hold a broadcast block's small inputs. Answered with whether it may. */
+  final case class ChargeBroadcast(executor: String, stage: Int, task: Long) extends DriverRequest
 }
 
 /**

@@ -7,6 +7,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
+import hypercube.core.layout.KeySelection
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.TaskContext
@@ -28,17 +29,18 @@ final case class CellAccount(ledger: Int, execution: Option[String], rows: Long)
  *
  * @param handler the driver's number for the reduction
  */
-final class SurvivorFetcher(handler: Int, atom: Int, columnCount: Int, task: TaskContext) {
+final class SurvivorFetcher(handler: Int, atom: Int, keys: KeySelection, columnCount: Int, task: TaskContext) {
   private val runtime = ExecutorRuntime.here
   private val arrived = mutable.SortedMap.empty[Int, Seq[TileBlock]]
   private var remote = Seq.empty[TileBlock]
 
-  /** A chunk for each block, as the shards' owners have them. */
-  def chunks(shards: Seq[Int]): Iterator[ColumnarRows] = {
-    fetch(shards)
-    reportRemote(areEstimated = false)
-    arrived.values.flatten.iterator.map(block => read(Seq(block)))
-  }
+  /** A chunk at a time. A shard that is here is read as the chunks are wanted, and is never packed. */
+  def chunks(shard: Int): Iterator[ColumnarRows] =
+    locate().flatMap(location => runtime.layouts.local(location.survivors, shard)).getOrElse {
+      fetch(Seq(shard))
+      reportRemote(areEstimated = false)
+      arrived(shard).iterator.map(block => read(Seq(block)))
+    }
 
   /** All in one chunk. If they are rows of a cell, they are charged before they move. */
   def all(shards: Seq[Int], cell: Option[CellAccount]): ColumnarRows = {
@@ -74,7 +76,9 @@ final class SurvivorFetcher(handler: Int, atom: Int, columnCount: Int, task: Tas
   /** None while the survivors are being computed again. */
   private def locate(): Option[SurvivorLocation] = {
     SparkSchedulerState.stopIfKilled(task)
-    runtime.ask[Option[SurvivorLocation]](handler, DriverRequest.LocateSurvivors(atom))
+    runtime.ask[Option[SurvivorLocation]](handler, DriverRequest.LocateSurvivors(atom)).map { location =>
+      location.copy(survivors = location.survivors.copy(keys = keys))
+    }
   }
 
   /** The task's own executor comes last, since its shards are packed on this thread. */

@@ -15,7 +15,8 @@ import org.apache.spark.sql.internal.SQLConf
  */
 final case class CubeJoin(output: Seq[Attribute], block: MultiJoin, totals: Option[GroupedOutput])(
     val written: LogicalPlan)
-    extends LeafNode {
+    extends LeafNode
+    with JoinBlock {
 
   /**
    * What runs instead if a key or a filter raises an error on some row of an input. Spark has inferred its filters

@@ -116,6 +116,7 @@ object FlattenedJoins extends PredicateHelper {
   /** The most blocks that must run one after another to compute the plan. */
   def rounds(plan: LogicalPlan): Int = plan match {
     case cube: CubeJoin => cube.block.round
+    case joins: BroadcastJoins => joins.block.round
     case Materialized(_, shared) => rounds(shared.plan)
     case _ if startAt(plan) => 1 + of(plan).inputs.map(rounds).max
     case _ => (plan.children ++ plan.subqueries).map(rounds).maxOption.getOrElse(0)

@@ -1,21 +1,16 @@
 package hypercube.spark.rules
 
 import hypercube.spark.HypercubeSettings
-import hypercube.spark.recognise.{
-  CubeJoin,
-  FallbackPolicy,
-  FlattenedJoins,
-  GroupedOutput,
-  Materialized,
-  MultiJoinBuilder
-}
+import hypercube.spark.driver.{BroadcastExecution, DriverRuntime}
+import hypercube.spark.recognise._
+import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern
 
 /**
- * Replaces each block of inner joins by a [[CubeJoin]]. It runs after Spark has pushed filters and projections down,
+ * Replaces each block of inner joins by a [[CubeJoin]], or by [[BroadcastJoins]] if its largest input can stay. It runs after Spark has pushed filters and projections down,
  * and before it fixes the scans, so that the uses of one table can still be seen as such.
  */
 private[spark] object RecogniseMultiJoins extends Rule[LogicalPlan] {
@@ -30,14 +25,14 @@ private[spark] object RecogniseMultiJoins extends Rule[LogicalPlan] {
       val recognised = ready.transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) { case node =>
         recognise(node).fold(node)(keepingOutput(node, _))
       }
-      if (recognised.collectWithSubqueries { case _: CubeJoin => () }.isEmpty) plan else recognised
+      if (recognised.collectWithSubqueries { case _: JoinBlock => () }.isEmpty) plan else recognised
     }
 
   /** Whether a block will run for the plan, also within what it stores. */
   def findsABlock(plan: LogicalPlan): Boolean =
-    apply(plan).collectWithSubqueries { case leaf: LeafNode => leaf }.exists {
+    apply(plan).collectWithSubqueries { case node => node }.exists {
       case Materialized(_, shared) => findsABlock(shared.plan)
-      case leaf => leaf.isInstanceOf[CubeJoin]
+      case node => node.isInstanceOf[JoinBlock]
     }
 
   /** A subquery has had its turn already, but could not then use a WITH that belongs to the query around it. */
@@ -52,7 +47,10 @@ private[spark] object RecogniseMultiJoins extends Rule[LogicalPlan] {
 
   private def recognise(node: LogicalPlan): Option[LogicalPlan] = node match {
     case whole @ Aggregate(_, _, input: Project, _) if input.deterministic =>
-      FlattenedJoins.blockAt(input.child).flatMap(subtotalled(whole, input, _))
+      FlattenedJoins
+        .blockAt(input.child)
+        .filterNot(joins => broadcasts.exists(_.canStay(joins)))
+        .flatMap(subtotalled(whole, input, _))
     case project @ Project(columns, root) =>
       FlattenedJoins.blockAt(root).map(joins => Project(columns, replace(root, joins, project.references, None)))
     case join: Join =>
@@ -95,9 +93,14 @@ private[spark] object RecogniseMultiJoins extends Rule[LogicalPlan] {
     val totals = subtotals.map(_ => GroupedOutput(summed.size))
     val ofOneTuple =
       totals.toSeq.flatMap(_.ofOne(summed)).zip(added).map { case (value, as) => Alias(value, as.name)() }
-    val written = Project(output ++ ofOneTuple, FlattenedJoins.withEveryColumn(root))
-    val cube = CubeJoin(output ++ added, MultiJoinBuilder.read(joins, output ++ summed), totals)(written)
-    joins.afterwards.reduceOption(And).foldRight[LogicalPlan](Project(columns ++ added, cube))(Filter)
+    def written = Project(output ++ ofOneTuple, FlattenedJoins.withEveryColumn(root))
+    def cube = CubeJoin(output ++ added, MultiJoinBuilder.read(joins, output ++ summed), totals)(written)
+    val block = broadcasts.flatMap(_.plan(joins, output, cube)).getOrElse[LogicalPlan](cube)
+    joins.afterwards.reduceOption(And).foldRight[LogicalPlan](Project(columns ++ added, block))(Filter)
+  }
+
+  private def broadcasts: Option[BroadcastPlanner] = SparkSession.getActiveSession.flatMap { session =>
+    BroadcastExecution.planner(DriverRuntime.of(session.sparkContext), HypercubeSettings.tuning(conf), conf)
   }
 }
 
@@ -110,7 +113,8 @@ private[spark] object ReopenSubqueryJoins extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (plan.exists(FlattenedJoins.blockAt(_).nonEmpty)) reopen(plan) else plan
 
-  private def reopen(plan: LogicalPlan) = plan.transformUp {
+  private def reopen(plan: LogicalPlan): LogicalPlan = plan.transformUp {
+    case joins: BroadcastJoins => joins.onAGrid.fold[LogicalPlan](joins)(reopen)
     case cube: CubeJoin if cube.totals.isEmpty && cube.written.output.map(_.exprId) == cube.output.map(_.exprId) =>
       cube.written
   }

@@ -13,6 +13,9 @@ private final class Conjunction {
 
   /** Over the witnesses' symbols. One that also reads anything else says nothing. */
   val conditions = mutable.ArrayBuffer.empty[Expression]
+
+  /** Each over scans that have a witness here. */
+  val icebergs = mutable.ArrayBuffer.empty[Iceberg]
 }
 
 /** Stands for one row that a row of a plan comes from. */

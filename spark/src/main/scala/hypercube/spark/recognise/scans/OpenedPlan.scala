@@ -53,6 +53,12 @@ final class OpenedPlan private (session: SparkSession) {
    */
   private def open(plan: LogicalPlan, mayMove: Boolean, isJoined: Boolean): LogicalPlan = plan match {
     case cube: CubeJoin => openBlock(cube)
+    case joins: BroadcastJoins =>
+      joins.onAGrid
+        .filter(_ => mayMove)
+        .map(open(_, mayMove, isJoined))
+        .filter(OpenedPlan.scansOf(_).nonEmpty)
+        .getOrElse(joins)
     case _: UnionLoop | _: WithCTE => plan
     case leaf: LeafNode => if (mayMove) numbered(leaf, leaf.output, isJoined) else leaf
     case _: Sample => plan.mapChildren(open(_, mayMove = false, isJoined))
@@ -81,24 +87,25 @@ final class OpenedPlan private (session: SparkSession) {
       val children = block.sources.map { source =>
         if (source.plan.children.isEmpty) numbered(source.plan, source.scanned, isJoined = true)
         else
-          Some(open(finished(source), mayMove = true, isJoined = true))
+          Some(
+            open(OpenedPlan.finished(session, Project(source.scanned, source.plan)), mayMove = true, isJoined = true))
             .filter(OpenedPlan.scansOf(_).nonEmpty)
             .getOrElse(source.plan)
       }
       OpenBlock(children)(cube, block)
     }
-
-  /** A block hides its inputs from the last steps of the optimiser, which make joins of subqueries. */
-  private def finished(source: JoinSource): LogicalPlan = {
-    val plan = PlanInternals.resume(session, Project(source.scanned, source.plan)).optimizedPlan
-    if (plan.output.map(_.exprId) == source.scanned.map(_.exprId)) plan
-    else Project(plan.output.zip(source.scanned).map { case (value, as) => Alias(value, as.name)(as.exprId) }, plan)
-  }
 }
 
 object OpenedPlan {
   def of(session: SparkSession, optimised: LogicalPlan): LogicalPlan =
     new OpenedPlan(session).open(optimised, mayMove = true, isJoined = false)
+
+  /** A block hides its inputs from the last steps of the optimiser, which make joins of subqueries and fix the scans. */
+  def finished(session: SparkSession, input: LogicalPlan): LogicalPlan = {
+    val plan = PlanInternals.resume(session, input).optimizedPlan
+    if (plan.output.map(_.exprId) == input.output.map(_.exprId)) plan
+    else Project(plan.output.zip(input.output).map { case (value, as) => Alias(value, as.name)(as.exprId) }, plan)
+  }
 
   def scansOf(opened: LogicalPlan): Seq[NumberedScan] = opened.collect { case scan: NumberedScan => scan }
 

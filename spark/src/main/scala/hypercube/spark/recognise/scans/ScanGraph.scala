@@ -1,6 +1,7 @@
 package hypercube.spark.recognise.scans
 
-import hypercube.spark.recognise.{TableKey, TableRead, ValueBound}
+import hypercube.core.reduce.Quorum
+import hypercube.spark.recognise.{TableKey, TableRead, TableSnapshot, ValueBound}
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.types.DataType
@@ -17,14 +18,15 @@ final case class ScanGraph(
     joins: Seq[Seq[Hop]],
     lookups: Seq[HopLookup],
     bounds: Seq[AtomBound],
+    quorums: Seq[HopQuorum],
     cutsGroups: Boolean) {
-  def isEmpty: Boolean = joins.isEmpty && lookups.isEmpty
+  def isEmpty: Boolean = joins.isEmpty && lookups.isEmpty && atoms.forall(_.groupings.isEmpty)
 }
 
 object ScanGraph {
 
   /** @param opened by [[OpenedPlan]] */
-  def of(opened: LogicalPlan): ScanGraph = new ScanGraphBuilder(new WitnessRules(opened)).result
+  def of(opened: LogicalPlan): ScanGraph = new ScanGraphBuilder(new WitnessRules(opened), Groupings.of(opened)).result
 }
 
 /**
@@ -33,7 +35,25 @@ object ScanGraph {
  * @param isRead whether they are those that the scan must give
  * @param obstacle the name of the nearest operator above the scan that no reduction passes
  */
-final case class ScanAtom(scan: Int, read: TableRead, isRead: Boolean, obstacle: Option[String])
+final case class ScanAtom(
+    scan: Int,
+    read: TableRead,
+    isRead: Boolean,
+    obstacle: Option[String],
+    groupings: Option[Groupings])
+
+/**
+ * A row of these hops is needed only if so many of their rows have its variables, and are close to it by the clock.
+ *
+ * @param times by hop, the table's column that the clock reads
+ * @param lookups each may repeat a row as often as its table has one value of its key, so that fewer rows may do
+ */
+final case class HopQuorum(
+    hops: Seq[TableHop],
+    rows: Long,
+    times: Option[(Seq[Int], Quorum.Clock)],
+    keepsWholeKeys: Boolean,
+    lookups: Seq[(TableSnapshot, TableKey)])
 
 /** The targets' rows are needed only if a row of one of the sources has the same values of the variables. */
 final case class HopLookup(sources: Seq[Hop], targets: Seq[Hop])

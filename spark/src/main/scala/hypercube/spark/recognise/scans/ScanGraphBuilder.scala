@@ -8,7 +8,7 @@ import hypercube.spark.recognise._
 import org.apache.spark.sql.catalyst.expressions._
 
 /** Sorts the conditions of a plan's conjunctions into filters, equal keys and bounds, and carries them into unions. */
-private final class ScanGraphBuilder(rules: WitnessRules) {
+private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Groupings]) {
   private val witnesses = rules.conjunctions.toSeq.flatMap(witnessesOf)
   private val tables = witnesses.collect { case table: TableWitness => table }
   private val atomOf = tables.zipWithIndex.toMap
@@ -17,15 +17,27 @@ private final class ScanGraphBuilder(rules: WitnessRules) {
   private val filters = mutable.Map.empty[TableWitness, Seq[Expression]]
   private val joins = Seq.newBuilder[Seq[Hop]]
   private val bounds = Seq.newBuilder[AtomBound]
+  private val quorums = Seq.newBuilder[HopQuorum]
 
   rules.conjunctions.foreach(read(_, Nil))
 
   def result: ScanGraph = {
     val atoms = tables.map { table =>
       val read = TableRead.of(table.scan.table, table.symbols, filters(table))
-      ScanAtom(table.scan.number, read, table.isRead, rules.obstacles.get(table.scan.number).map(_.nodeName))
+      ScanAtom(
+        table.scan.number,
+        read,
+        table.isRead,
+        rules.obstacles.get(table.scan.number).map(_.nodeName),
+        groupings.get(table.scan.number).filter(_ => table.isRead))
     }
-    ScanGraph(atoms, joins.result(), rules.lookups.toSeq.flatMap(lookup), bounds.result(), rules.cutsGroups)
+    ScanGraph(
+      atoms,
+      joins.result(),
+      rules.lookups.toSeq.flatMap(lookup),
+      bounds.result(),
+      quorums.result(),
+      rules.cutsGroups)
   }
 
   private def witnessesOf(conjunction: Conjunction): Seq[Witness] = conjunction.witnesses.toSeq.flatMap {
@@ -50,6 +62,8 @@ private final class ScanGraphBuilder(rules: WitnessRules) {
 
     val hops = hopsOf(variables.zipWithIndex.flatMap { case (equal, variable) => equal.map(_ -> variable) })
     if (hops.size > 1) joins += hops
+    val own = witnessesOf(conjunction).collect { case table: TableWitness => table.scan.number -> atomOf(table) }.toMap
+    quorums ++= conjunction.icebergs.flatMap(_.over(own))
     ValueBounds.of(others ++ partsOfKeys(variables, present), placeOf).foreach(bound(_, variables))
   }
 

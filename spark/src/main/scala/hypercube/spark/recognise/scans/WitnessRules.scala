@@ -76,8 +76,9 @@ private final class WitnessRules(opened: LogicalPlan) {
 
     case union: Union => united(union, reader)
     case aggregate: Aggregate if aggregate.groupingExpressions.nonEmpty => grouped(aggregate, reader)
-    case window: Window => partitioned(window.child, window.partitionSpec, reader)
-    case top: WindowGroupLimit => partitioned(top.child, top.partitionSpec, reader)
+    case window: Window =>
+      partitioned(window.child, window.partitionSpec, IcebergRules.of(window, reader.floors), reader)
+    case top: WindowGroupLimit => partitioned(top.child, top.partitionSpec, Nil, reader)
 
     case _ => opaque(plan, reader)
   }
@@ -141,22 +142,32 @@ private final class WitnessRules(opened: LogicalPlan) {
     })
     val passed = keys.filter(_.references.subsetOf(plain))
     cutsGroups ||= aggregated.nonEmpty && passed.exists(key => reader.tested(key.exprId))
-    computed(passed, visit(aggregate.child, reader.below(passed)))
+    val icebergs = IcebergRules.of(aggregate, reader.floors)
+    cutsGroups ||= icebergs.nonEmpty
+    val below = reader.below(passed).counting(icebergs, idsIn(aggregate.groupingExpressions))
+    val floors = below.floors ++ IcebergRules.floorsOfWindowsBelow(aggregate, reader.floors)
+    computed(passed, visit(aggregate.child, below.copy(floors = floors)))
   }
 
   /**
    * A window gives each row of its input, with values that depend on the row's whole partition. If the plan above tests
    * more than the keys, a witness that is never read finds the rows that matter, and their partitions are looked up.
    */
-  private def partitioned(input: LogicalPlan, by: Seq[Expression], reader: Reader): KnownColumns = {
+  private def partitioned(
+      input: LogicalPlan,
+      by: Seq[Expression],
+      icebergs: Seq[Iceberg],
+      reader: Reader): KnownColumns = {
     val keys = by.collect { case key: Attribute if hasOneSpelling(key) => key.exprId }
     val tested = reader.tested.intersect(idsIn(input.output))
     cutsGroups ||= reader.isRead && tested.nonEmpty
     if (!reader.isRead) visit(input, reader)
-    else if (tested.subsetOf(keys.toSet)) visit(input, reader).vouchingOnlyFor(keys.toSet)
+    else if (tested.subsetOf(keys.toSet))
+      visit(input, reader.counting(icebergs, keys.toSet)).vouchingOnlyFor(keys.toSet)
     else {
       val rows = visit(input, reader.copy(isRead = false))
-      val (_, whole) = apart(input, keys.toSet)
+      val (conjunction, whole) = apart(input, keys.toSet)
+      conjunction.icebergs ++= icebergs
       lookups += keys.flatMap(key => rows.values.get(key).zip(whole.values.get(key)))
       whole.vouchingOnlyFor(Set.empty) ++ rows
     }
@@ -174,10 +185,28 @@ private object WitnessRules {
    * @param tested the part's columns that the conjunction may have conditions on
    * @param isRead false if the part is visited only for its witnesses, and another time for the rows that its scans give
    */
-  private final case class Reader(conjunction: Conjunction, tested: Set[ExprId], isRead: Boolean) {
-    def testing(conditions: Seq[Expression]): Reader = copy(tested = tested ++ idsIn(conditions))
+  private final case class Reader(
+      conjunction: Conjunction,
+      tested: Set[ExprId],
+      isRead: Boolean,
+      floors: IcebergRules.Floors = Map.empty) {
+    def testing(conditions: Seq[Expression]): Reader =
+      copy(tested = tested ++ idsIn(conditions), floors = floors ++ IcebergRules.floorsIn(conditions))
 
-    def below(columns: Seq[NamedExpression]): Reader = copy(tested = idsIn(columns.filter(as => tested(as.exprId))))
+    def below(columns: Seq[NamedExpression]): Reader = {
+      val kept = columns.flatMap {
+        case as @ Alias(column: Attribute, _) => floors.get(as.exprId).map(column.exprId -> _)
+        case column: Attribute => floors.get(column.exprId).map(column.exprId -> _)
+        case _ => None
+      }
+      copy(tested = idsIn(columns.filter(as => tested(as.exprId))), floors = kept.toMap)
+    }
+
+    /** Adds the icebergs to the conjunction. They thin rows by their keys, as a condition on those would. */
+    def counting(icebergs: Seq[Iceberg], keys: Set[ExprId]): Reader = {
+      conjunction.icebergs ++= icebergs
+      if (icebergs.isEmpty) this else copy(tested = tested ++ keys)
+    }
   }
 
   private def idsIn(expressions: Seq[Expression]): Set[ExprId] = expressions.flatMap(_.references).map(_.exprId).toSet

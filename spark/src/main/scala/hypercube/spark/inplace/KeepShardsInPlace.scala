@@ -1,0 +1,38 @@
+package hypercube.spark.inplace
+
+import org.apache.spark.sql.catalyst.expressions.Expression
+import org.apache.spark.sql.catalyst.plans.physical.{BroadcastDistribution, ClusteredDistribution, SinglePartition}
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution._
+
+/**
+ * Carries a [[ShardPartitioning]] through the operators that keep it and do not say so. It runs before Spark places its
+ * exchanges, so it trusts a partitioning only where Spark will place none below.
+ *
+ * @param appliesTo whether the plan's rows come from one of our operators
+ */
+private[spark] final class KeepShardsInPlace(appliesTo: SparkPlan => Boolean) extends Rule[SparkPlan] {
+  override def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
+    case union @ UnionExec(branches) if branches.forall(isSettled) =>
+      val common = branches.map(branch => keysAmong(branch, branch.output)).reduce(_.intersect(_))
+      common.headOption.fold[SparkPlan](union)(ShardUnionExec(branches, _))
+    case expand @ ExpandExec(_, _, child)
+        if child.outputPartitioning == SinglePartition && appliesTo(child) && isSettled(child) =>
+      KnownPartitioningExec(expand, None)
+    case expand @ ExpandExec(projections, _, child) if isSettled(child) =>
+      val common = projections.map(keysAmong(child, _)).reduce(_.intersect(_))
+      common.headOption.fold[SparkPlan](expand)(key => KnownPartitioningExec(expand, Some(key)))
+  }
+
+  private def keysAmong(plan: SparkPlan, values: Seq[Expression]): Seq[ShardPartitioning.Places] =
+    ShardPartitioning.in(plan.outputPartitioning).flatMap(_.among(values))
+
+  /** Whether the rows will come as the plan now says: no shuffle will be put between them and their scans. */
+  private def isSettled(plan: SparkPlan): Boolean = {
+    val required = plan.requiredChildDistribution
+    required.count(_.isInstanceOf[ClusteredDistribution]) <= 1 && plan.children.zip(required).forall {
+      case (_, _: BroadcastDistribution) => true
+      case (child, wanted) => child.outputPartitioning.satisfies(wanted) && isSettled(child)
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package hypercube.spark.recognise
+
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+
+/** The output of a block of inner joins that runs in one round: a [[CubeJoin]] or some [[BroadcastJoins]]. */
+trait JoinBlock extends LogicalPlan {
+
+  /** Stays the same object however the plan around it is rewritten. */
+  def block: AnyRef
+}
