@@ -136,7 +136,7 @@ record Court(Engines engines) {
                 .map(StackTraceElement::getClassName)
                 .filter(name -> !name.startsWith("scala.") && !name.endsWith(".AttributeMap"))
                 .findFirst()
-                .filter(name -> name.contains(".catalyst.optimizer."));
+                .filter(name -> name.matches(".*\\.catalyst\\.(optimizer|plans\\.logical)\\..*"));
     }
 
     private static Agreed withTraitsOf(Outcome outcome, Agreed agreed) {

@@ -38,7 +38,14 @@ final class GroupLayers {
         var keys = hops.dice().shuffled(List.of("t.src", "t.dst"));
         var sets = hops.dice()
                 .pick("ROLLUP ($)", "ROLLUP ($)", "CUBE ($)", "GROUPING SETS ($)", "GROUPING SETS (($), (t.src))");
-        return Syntax.of("SELECT * FROM ($) t WHERE t.id IS NOT NULL", grouped(hops, below, keys, sets));
+        var test = hops.dice()
+                .pick(
+                        "",
+                        " AND t.dst IS NULL",
+                        " AND (t.src IS NULL OR t.src <> t.dst)",
+                        " AND coalesce(t.src, t.dst) = t.dst");
+        return Syntax.of(
+                "SELECT * FROM ($) t WHERE t.id IS NOT NULL$", grouped(hops, below, keys, sets), optional(test));
     }
 
     static Syntax globalAggregate(HopGrammar hops, Syntax below) {

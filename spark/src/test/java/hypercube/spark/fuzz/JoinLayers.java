@@ -93,8 +93,15 @@ final class JoinLayers {
         return where(below, membership(hops, ""));
     }
 
+    /** Half of the lists may hold a NULL. A union keeps the hop from being empty then, and so from being drawn again. */
     static Syntax notIn(HopGrammar hops, Syntax below) {
-        return where(below, membership(hops, "NOT "));
+        if (hops.dice().chance(0.5)) return where(below, membership(hops, "NOT "));
+        var list = hops.dice().chance(0.5)
+                ? Syntax.of("SELECT u.account FROM parties u WHERE u.tag = t.tag")
+                : Syntax.of("SELECT u.$ FROM $ u WHERE u.tag = $", hops.end(), hops.table(), hops.digit());
+        return Syntax.of(
+                "$ UNION ALL SELECT * FROM payouts t WHERE t.tag < 3",
+                where(below, Syntax.of("t.$ NOT IN ($)", hops.end(), list)));
     }
 
     static Syntax subqueryUnderOr(HopGrammar hops, Syntax below) {
