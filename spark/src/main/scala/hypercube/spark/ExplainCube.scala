@@ -3,19 +3,21 @@ package hypercube.spark
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.report.{JoinEstimate, QueryEstimate}
+import hypercube.core.report.{JoinEstimate, QueryEstimate, ScanEstimate}
+import hypercube.spark.batch.{QueryReducer, ReducedJoin, SingleCellBlock}
 import hypercube.spark.codegen.InputEvaluationException
-import hypercube.spark.driver.{BroadcastExecution, JoinProgress, MultiwayJoinExecution}
+import hypercube.spark.driver.{BroadcastExecution, HypercubeConf, JoinProgress, MultiwayJoinExecution}
 import hypercube.spark.recognise._
+import hypercube.spark.recognise.scans.OpenedPlan
 import hypercube.spark.rules.RecogniseMultiJoins
 import hypercube.spark.scope.QueryScopes
-import org.apache.spark.sql.{Row, SparkSession, classic}
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.{Command, Join, LogicalPlan, UnionLoop}
-import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.command.{ExecutedCommandExec, ExplainCommand, LeafRunnableCommand}
+import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 import org.apache.spark.sql.hypercube.PlanInternals
+import org.apache.spark.sql.{classic, Row, SparkSession}
 
 /** Spark's EXPLAIN, with the estimate before it. */
 private final case class ExplainCube(explain: ExplainCommand) extends LeafRunnableCommand {
@@ -27,7 +29,8 @@ private final case class ExplainCube(explain: ExplainCommand) extends LeafRunnab
     val engine = session.asInstanceOf[classic.SparkSession]
     Option
       .when(planned)(ExplainCube.estimate(engine, engine.sessionState.executePlan(explain.logicalPlan).optimizedPlan))
-      .filter(estimate => !(estimate.blocks.isEmpty && estimate.fallbacks.isEmpty && estimate.leftOut.isEmpty))
+      .filter(estimate =>
+        !(estimate.blocks.isEmpty && estimate.fallbacks.isEmpty && estimate.leftOut.isEmpty) || !estimate.scans.isEmpty)
       .fold(spark)(estimate => Seq(Row(s"== Hypercube ==\n${estimate.text}\n${spark.head.getString(0)}")))
   }
 }
@@ -38,18 +41,34 @@ private object ExplainCube extends SparkStrategy {
     case _ => Nil
   }
 
-  private def dryRun(session: classic.SparkSession, block: MultiJoin): JoinEstimate =
+  /**
+   * Reduces the query if a layout is there, since that moves no row, unless a part of it would have to be computed first.
+   * It then estimates the blocks whose inputs can be read where they lie, and names the others.
+   */
+  def estimate(session: classic.SparkSession, optimised: LogicalPlan): QueryEstimate = session.withActive {
+    val conf = HypercubeSettings.tuning(session.sessionState.conf)
+    def computesNothing = !ComparedAggregates.existIn(optimised) &&
+      OpenedPlan.scansOf(OpenedPlan.of(session, optimised)).forall(_.computed.isEmpty)
     QueryScopes.of(session.sparkContext).apart { scope =>
-      new MultiwayJoinExecution(
-        session,
-        scope,
-        block,
-        HypercubeSettings.tuning(session.sessionState.conf),
-        new JoinProgress(block.round)).dryRun()
+      val stats = new QueryStats(_ => (), () => ())
+      val mayReduce = RecogniseMultiJoins.appliesTo(optimised) && !QueryReducer.isInBatch(session) &&
+        QueryReducer.mayReduce(session, conf, optimised) && computesNothing
+      val reduced = Option.when(mayReduce)(new QueryReducer(session, scope, conf, stats.listener).reduce(optimised))
+      ofPlan(session, conf, reduced.flatten.fold(optimised)(_.plan), stats.scans)
     }
+  }
 
-  /** Estimates the blocks whose inputs can be read where they lie, and names the others. */
-  def estimate(session: classic.SparkSession, optimised: LogicalPlan): QueryEstimate = {
+  private def ofPlan(
+      session: classic.SparkSession,
+      conf: HypercubeConf,
+      optimised: LogicalPlan,
+      scans: Seq[ScanEstimate]): QueryEstimate = {
+    def dryRun(block: MultiJoin) = QueryScopes.of(session.sparkContext).apart { scope =>
+      block match {
+        case reduced: ReducedJoin => reduced.dryRun(session, scope, conf)
+        case _ => new MultiwayJoinExecution(session, scope, block, conf, new JoinProgress(block.round)).dryRun()
+      }
+    }
     val blocks = Seq.newBuilder[JoinEstimate]
     val fallbacks, leftOut = Seq.newBuilder[String]
     val visited = mutable.Set.empty[SharedSubplan]
@@ -58,10 +77,10 @@ private object ExplainCube extends SparkStrategy {
       case cube @ CubeJoin(_, block, _) =>
         val computed = block.sources.map(_.plan).filterNot(Repeatability.isPlain)
         computed.foreach(visitApart)
-        if (computed.nonEmpty) {
+        if (computed.nonEmpty && !block.isInstanceOf[SingleCellBlock]) {
           leftOut += s"the join of $block, since an input shuffles or is not deterministic, and must be computed first"
         } else {
-          try blocks += dryRun(session, block)
+          try blocks += dryRun(block)
           catch {
             case InputEvaluationException() =>
               visit(cube.fallback(session, FallbackPolicy.leavingLastJoin).optimizedPlan)
@@ -81,8 +100,8 @@ private object ExplainCube extends SparkStrategy {
         for (join <- Some(plan).collect { case join: Join => join }) fallbacks += RecogniseMultiJoins.whyNot(join)
         (plan.children ++ plan.subqueries).foreach(visit)
     }
-    session.withActive(visit(optimised))
-    new QueryEstimate(blocks.result().asJava, fallbacks.result().distinct.asJava, leftOut.result().asJava)
+    visit(optimised)
+    new QueryEstimate(blocks.result().asJava, fallbacks.result().distinct.asJava, leftOut.result().asJava, scans.asJava)
   }
 
   private def hasJoin(plan: LogicalPlan): Boolean =

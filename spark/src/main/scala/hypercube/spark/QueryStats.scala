@@ -6,7 +6,7 @@ import java.util.function.Consumer
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.report.{QueryEstimate, QueryReport, ReductionReport}
+import hypercube.core.report.{QueryEstimate, QueryReport, ReductionReport, ScanEstimate}
 import hypercube.spark.driver.{JoinProgress, QueryListener, ReductionProgress}
 
 /** One query's progress and report. Any thread may read it, also after a failure and after closing. */
@@ -126,6 +126,8 @@ final class QueryStats private[spark] (
 
   private[spark] def hasJoin: Boolean = synchronized(rounds.nonEmpty || fallbacks.nonEmpty)
 
+  private[spark] def scans: Seq[ScanEstimate] = synchronized(reductions).flatMap(_.scans)
+
   private def reductionPhase: Option[String] = synchronized(reductions).flatMap(_.phase).lastOption
 
   /** Says so if the query's plan has blocks that are still to be estimated. */
@@ -133,11 +135,11 @@ final class QueryStats private[spark] (
     val soFar = estimate
     val later = "the query's other blocks of joins. Each is estimated before its own rows move."
     if (unplanned.get == 0 && soFar.blocks.size >= synchronized(plannedBlocks)) soFar
-    else new QueryEstimate(soFar.blocks, soFar.fallbacks, java.util.List.of(later))
+    else new QueryEstimate(soFar.blocks, soFar.fallbacks, java.util.List.of(later), soFar.scans)
   }
 
   private def estimate: QueryEstimate = {
     val (followed, left) = synchronized((rounds, fallbacks))
-    new QueryEstimate(followed.flatMap(_.estimate).asJava, left.asJava, java.util.List.of())
+    new QueryEstimate(followed.flatMap(_.estimate).asJava, left.asJava, java.util.List.of(), scans.asJava)
   }
 }

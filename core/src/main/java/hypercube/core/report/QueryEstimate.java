@@ -12,8 +12,14 @@ import java.util.function.ToLongFunction;
  *
  * @param fallbacks each join that is left to Spark, and why
  * @param leftOut what these figures do not cover, such as a block whose input has yet to be computed
+ * @param scans none unless the query has been reduced
  */
-public record QueryEstimate(List<JoinEstimate> blocks, List<String> fallbacks, List<String> leftOut) {
+public record QueryEstimate(
+        List<JoinEstimate> blocks, List<String> fallbacks, List<String> leftOut, List<ScanEstimate> scans) {
+    public QueryEstimate(List<JoinEstimate> blocks, List<String> fallbacks, List<String> leftOut) {
+        this(blocks, fallbacks, leftOut, List.of());
+    }
+
     public long rows() {
         return sum(JoinEstimate::rows);
     }
@@ -31,6 +37,7 @@ public record QueryEstimate(List<JoinEstimate> blocks, List<String> fallbacks, L
         fields.put("survey_passes", sum(JoinEstimate::surveyPasses));
         fields.put("fallbacks", fallbacks);
         fields.put("left_out", leftOut);
+        fields.put("scans", scans.stream().map(ScanEstimate::fields).toList());
         fields.put("blocks", blocks.stream().map(JoinEstimate::fields).toList());
         return fields;
     }
@@ -41,6 +48,9 @@ public record QueryEstimate(List<JoinEstimate> blocks, List<String> fallbacks, L
      */
     public String text() {
         var paragraphs = new ArrayList<String>();
+        if (!scans.isEmpty()) {
+            paragraphs.add(ScanEstimate.text(scans));
+        }
         blocks.forEach(block -> paragraphs.add(block.text()));
         if (blocks.size() > 1) {
             paragraphs.add(

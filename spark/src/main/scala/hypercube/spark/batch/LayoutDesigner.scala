@@ -19,7 +19,7 @@ private object LayoutDesigner {
   private val NarrowColumns = 8
 
   /** A copy costs about as much as a dozen reductions, so beyond the first a key must be in this part of the joins. */
-  private val WorthACopy = 0.01
+  private val WorthACopy = 0.005
 
   private val SampledSplits = 4
 
@@ -32,14 +32,14 @@ private object LayoutDesigner {
   /** What sorting takes for a row, beside the row itself. */
   private val SortBytes = 48
 
-  /** A table that is so many times smaller has too few keys to be worth grouping the larger by, as with a currency. */
+  /** A join to a table that is so many times smaller may be on a key with few values, such as a currency. */
   private val SmallTableRatio = 100
 
   /** Grouping in place saves about as much as a copy costs, so it takes a few such queries to pay for one. */
   private val GroupingsWorthACopy = 3
 
   def copies(session: SparkSession, queries: Seq[ScanGraph]): Seq[TableCopies] = {
-    val joined = queries.flatMap(keysOf).filterNot(_.table.isComputed)
+    val joined = withManyValues(session, queries.flatMap(keysOf).filterNot(_.table.isComputed))
     val wanted = joined ++ groupKeys(session, queries, joined)
     val reads = queries.flatMap(_.atoms.map(_.read)).groupBy(_.table)
     val measures = queries.flatMap(measuresOf).groupMap(_._1)(_._2)
@@ -122,12 +122,24 @@ private object LayoutDesigner {
   /** @param meetsAPeer whether the table on the other side is not much smaller */
   private final case class KeyUse(table: TableSnapshot, key: TableKey, meetsAPeer: Boolean, meetsComputed: Boolean)
 
+  /** A key with few values would crowd a few shards. The small table that it is looked up in is read whole instead. */
+  private def withManyValues(session: SparkSession, uses: Seq[KeyUse]): Seq[KeyUse] = {
+    val few = uses
+      .groupBy(use => use.table -> use.key)
+      .collect {
+        case ((table, key), all) if !all.exists(_.meetsAPeer) && !KeyStatistics.hasManyValues(session, table, key) =>
+          table -> key
+      }
+      .toSet
+    uses.filterNot(use => few(use.table -> use.key))
+  }
+
   private def chosenKeys(uses: Seq[KeyUse], queries: Int): Seq[TableKey] = {
-    val strong = uses.filter(_.meetsAPeer).map(_.key)
+    val keys = uses.map(_.key)
     // Where one of its columns is a key already, a composite key needs no copy of its own.
-    val needed =
-      strong.filterNot(key => key.columns.size > 1 && key.columns.exists(c => strong.contains(TableKey(Seq(c)))))
-    val ranked = if (needed.nonEmpty) mostFrequent(needed) else mostFrequent(uses.map(_.key)).take(1)
+    val ranked = mostFrequent(keys).filterNot { case (key, _) =>
+      key.columns.size > 1 && key.columns.exists(column => keys.contains(TableKey(Seq(column))))
+    }
     (ranked.take(1) ++ ranked.drop(1).filter(_._2 >= WorthACopy * queries)).map(_._1).take(LayoutSpec.MOST_COPIES)
   }
 
@@ -162,7 +174,7 @@ private object LayoutDesigner {
    * shards, and its groups are cheaply merged by Spark.
    */
   private def groupKeys(session: SparkSession, queries: Seq[ScanGraph], joined: Seq[KeyUse]): Seq[KeyUse] = {
-    val offered = joined.filter(_.meetsAPeer).distinct.groupMap(_.table)(_.key)
+    val offered = joined.distinct.groupMap(_.table)(_.key)
     val uses = queries.flatMap(
       _.atoms
         .flatMap { atom =>

@@ -146,6 +146,7 @@ private[spark] final class QueryReducer(
       run.result.rows < QueryReducer.WorthReadingSurvivors * run.result.filteredRows) {
       val notes = lost.toSeq ++ built ++ tables.notes ++ covering.map(QueryReducer.describe(_, run.ofCover)) :+
         s"Semi-joins over the layout ${QueryReducer.describe(run.result)}."
+      progress.left(new ScanRemarks(planner.graph, planner.atoms, plan).of(run.result))
       progress.reduced(run.result.filterBytes, run.result.passes, (System.nanoTime - start) / 1000000, notes)
       val broadcasts = BroadcastExecution.planner(runtime, conf, session.sessionState.conf)
       Right(ReducedPlan.of(opened, planner.graph.cutsGroups, survivors, placement, broadcasts))

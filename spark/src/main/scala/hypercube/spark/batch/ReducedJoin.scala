@@ -2,6 +2,7 @@ package hypercube.spark.batch
 
 import hypercube.core.plan.EstimateBuilder
 import hypercube.core.reduce.ReductionResult
+import hypercube.core.report.JoinEstimate
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.ColumnPacker
 import hypercube.spark.driver._
@@ -17,6 +18,9 @@ import org.apache.spark.sql.execution.QueryExecution
 private[spark] sealed abstract class ReducedJoin(written: MultiJoin, sources: Seq[JoinSource])
     extends MultiJoin(written.query, sources, written.tuples, written.round)(written.joins, written.output) {
 
+  /** As [[MultiwayJoinExecution.dryRun]]. */
+  def dryRun(session: SparkSession, scope: QueryScope, conf: HypercubeConf): JoinEstimate
+
   /** As [[MultiwayJoinExecution.prepare]]. */
   def prepare(
       session: SparkSession,
@@ -30,6 +34,9 @@ private[spark] sealed abstract class ReducedJoin(written: MultiJoin, sources: Se
 /** @param direct by source, those that are nothing but a scan */
 private final class GridBlock(written: MultiJoin, inputs: Seq[JoinSource], direct: Map[Int, ReducedInput])
     extends ReducedJoin(written, inputs) {
+  override def dryRun(session: SparkSession, scope: QueryScope, conf: HypercubeConf): JoinEstimate =
+    new MultiwayJoinExecution(session, scope, this, conf, new JoinProgress(round), direct).dryRun()
+
   override def prepare(
       session: SparkSession,
       scope: QueryScope,
@@ -53,6 +60,17 @@ private[spark] final class SingleCellBlock private[batch] (
     ledgerId: Int,
     fetched: Seq[Seq[ReductionResult.Survivors]])
     extends ReducedJoin(written, inputs) {
+  private val runtime = survivors.runtime
+  private val mayBeLost = !runtime.context.isLocal
+
+  override def dryRun(session: SparkSession, scope: QueryScope, conf: HypercubeConf): JoinEstimate =
+    EstimateBuilder.ofOneCell(
+      query,
+      fetched.map(_.map(_.rows).sum).toArray,
+      fetched.map(_.map(_.filteredRows).sum.toDouble).toArray,
+      runtime.scheduler.slots,
+      mayBeLost)
+
   override def prepare(
       session: SparkSession,
       scope: QueryScope,
@@ -60,14 +78,7 @@ private[spark] final class SingleCellBlock private[batch] (
       progress: JoinProgress,
       totals: Option[GroupedOutput],
       listener: QueryListener): () => RDD[InternalRow] = {
-    val runtime = survivors.runtime
-    val mayBeLost = !runtime.context.isLocal
-    val estimate = EstimateBuilder.ofOneCell(
-      query,
-      fetched.map(_.map(_.rows).sum).toArray,
-      fetched.map(_.map(_.filteredRows).sum.toDouble).toArray,
-      runtime.scheduler.slots,
-      mayBeLost)
+    val estimate = dryRun(session, scope, conf)
     val ledger = new SingleCellLedger(estimate, survivors.service, mayBeLost)
     runtime.open(ledgerId, ledger)
     listener.follow(progress)

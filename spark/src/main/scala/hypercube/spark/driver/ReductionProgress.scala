@@ -3,7 +3,7 @@ package hypercube.spark.driver
 import java.util.Optional
 import java.util.concurrent.atomic.AtomicReference
 
-import hypercube.core.report.{LayoutEstimate, ReductionFigures, ReductionReport}
+import hypercube.core.report.{LayoutEstimate, ReductionFigures, ReductionReport, ScanEstimate}
 
 /**
  * How far one reduction has come, and what it has told in advance. One thread writes it, and any may read it.
@@ -13,12 +13,16 @@ import hypercube.core.report.{LayoutEstimate, ReductionFigures, ReductionReport}
 final class ReductionProgress {
   @volatile private var current: Option[String] = None
   @volatile private var told = ReductionReport.NONE
+  @volatile private var survivors = Seq.empty[ScanEstimate]
   private val untold = new AtomicReference[JoinProgress => Unit](_ => ())
 
   /** None before the query waits for a layout or is reduced, and afterwards. */
   def phase: Option[String] = current
 
   def report: ReductionReport = told
+
+  /** None unless the query reads the survivors. */
+  def scans: Seq[ScanEstimate] = survivors
 
   /** @param layout None while it is still being chosen */
   private[spark] def awaitingLayout(layout: Option[LayoutEstimate]): Unit = {
@@ -33,6 +37,8 @@ final class ReductionProgress {
 
   private[spark] def measured(figures: ReductionFigures): Unit =
     told = new ReductionReport(told.layout, told.ceilings, Optional.of(figures))
+
+  private[spark] def left(scans: Seq[ScanEstimate]): Unit = survivors = scans
 
   /** What the first of the query's blocks is to report of it. */
   private[spark] def reduced(filterBytes: Long, passes: Int, millis: Long, notes: Seq[String]): Unit =

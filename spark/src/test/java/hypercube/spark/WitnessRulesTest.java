@@ -1,0 +1,123 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.report.QueryEstimate;
+import hypercube.core.report.ScanEstimate;
+import hypercube.spark.fuzz.Snapshots;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Each operator between a hop and its table lets as much of the reduction through as its rule says. The tables have 100
+ * accounts that each make 4 payments, and one row of {@code seed} leads to the second payment of account 7.
+ */
+class WitnessRulesTest {
+    private static final String FROM_THE_SEED =
+            "SELECT h.* FROM seed s JOIN (%s) h ON h.src = s.dst AND h.at BETWEEN s.at AND s.at + 50";
+
+    private static SparkSession spark;
+
+    @BeforeAll
+    static void layOut() {
+        spark = LocalSpark.session(Map.of("spark.hypercube.eager", true, "spark.hypercube.shards", 3));
+        var payments = "SELECT id AS at, id % 100 AS src, (id + 1) % 100 AS dst, id DIV 100 AS turn FROM range(400)";
+        hold("pay", payments);
+        hold("cash", payments);
+        hold("account", "SELECT id AS number, id % 2 AS flag FROM range(100)");
+        hold("seed", "SELECT 100L AS at, 7L AS dst");
+        Hypercube.expect(spark.sql("""
+                SELECT * FROM seed s JOIN pay p ON p.src = s.dst JOIN cash c ON c.src = p.dst AND c.at > p.at
+                JOIN account a ON a.number = c.dst"""));
+    }
+
+    /** @param left the rows of each of the hop's scans */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT DISTINCT src, at FROM pay                                                           | 1
+            SELECT src, at FROM pay UNION ALL SELECT src, at + 100 FROM cash                           | 1, 1
+            SELECT * FROM pay WHERE dst IN (SELECT number FROM account)                                | 1, 1
+            SELECT * FROM pay WHERE NOT EXISTS (SELECT 1 FROM account WHERE number = dst AND flag = 1) | 1, 0
+            SELECT * FROM pay WHERE nullif(dst, 3) NOT IN (SELECT number FROM account WHERE flag = 1)  | 1, 50
+            SELECT * FROM pay LEFT JOIN account ON number = dst                                        | 1, 1
+            SELECT src, at, sum(turn) FROM pay GROUP BY src, at                                        | 1
+            SELECT *, lag(turn) OVER (PARTITION BY src ORDER BY at) FROM pay                           | 4
+            SELECT *, rank() OVER (ORDER BY at) FROM pay                                               | 400
+            SELECT src, at, explode(array(turn, dst)) FROM pay                                         | 1
+            SELECT * FROM pay FULL JOIN account ON number = dst AND flag = turn                        | 1, 1
+            """)
+    void aScanKeepsWhatItsRuleSays(String hop, String left) {
+        var scans = scans(FROM_THE_SEED.formatted(hop)).stream().skip(1);
+        assertEquals(left, scans.map(scan -> String.valueOf(scan.rows())).collect(Collectors.joining(", ")));
+    }
+
+    @Test
+    void aBranchWithAComputedKeyStopsItsNeighboursReduction() {
+        var hop = "SELECT src, at FROM pay UNION ALL SELECT src + 1, at FROM cash";
+        assertEquals(List.of(), scans(FROM_THE_SEED.formatted(hop)));
+    }
+
+    @Test
+    void aScalarSubqueryFiltersBeforeTheReduction() {
+        var sql = "SELECT * FROM seed s JOIN pay p ON p.src = s.dst WHERE p.at > (SELECT max(at) FROM cash) - 100";
+        assertEquals(1, scans(sql).get(1).rows());
+    }
+
+    @Test
+    void aScanSaysWhatStoppedItsReduction() {
+        var sql = """
+                SELECT * FROM seed s JOIN pay p ON p.src = s.dst AND p.at > s.at
+                JOIN account a ON a.number = p.dst JOIN (SELECT max(at) AS last FROM cash) ON last > p.at""";
+        assertEquals(
+                List.of(
+                        "thinned by keys and bounds",
+                        "thinned by keys and bounds",
+                        "thinned by keys alone, since no bound on it is known",
+                        "not thinned: Aggregate needs all its rows"),
+                scans(sql).stream().map(ScanEstimate::remark).toList());
+    }
+
+    /** Account 7 has three payments after its first, but the reduction leaves other accounts nothing or a part. */
+    @Test
+    void anErrorFromAPartOfAGroupIsNotTheQuerys() {
+        var sql = """
+                SELECT * FROM (
+                    SELECT *, 1 / (count(*) OVER (PARTITION BY src) - 1) AS share FROM (
+                        SELECT *, count(*) OVER (PARTITION BY dst) AS receipts FROM (
+                            SELECT src, dst, at FROM pay UNION ALL SELECT dst, src, at FROM cash WHERE turn = 0))
+                    WHERE receipts > 0) h
+                JOIN seed s ON h.src = s.dst AND h.at > s.at""";
+        var outcome = Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        String text = outcome.report().estimate().text();
+        assertTrue(text.contains("its plan over the survivors raised an error"), text);
+    }
+
+    @Test
+    void explainReducesOverALayoutThatIsThere() {
+        var sql = "SELECT * FROM global_temp.seed s JOIN global_temp.pay p ON p.src = s.dst AND p.at > s.at";
+        QueryEstimate run = Outcome.of(spark, sql).report().estimate();
+        var analyst = LocalSpark.session(Map.of("spark.hypercube.eager", true));
+        QueryEstimate explained = Hypercube.explain(analyst.sql(sql));
+        assertEquals(run.scans(), explained.scans());
+        assertEquals(3, explained.scans().get(1).rows());
+        assertEquals(run.rows(), explained.rows());
+    }
+
+    private static void hold(String name, String rows) {
+        var table = Snapshots.hold(spark.sql(rows), 2);
+        table.createOrReplaceTempView(name);
+        table.createOrReplaceGlobalTempView(name);
+    }
+
+    private static List<ScanEstimate> scans(String sql) {
+        var outcome = Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        return outcome.report().estimate().scans();
+    }
+}
