@@ -32,8 +32,13 @@ record Court(Engines engines) {
         engines.load(trial.database());
         try (var settings = engines.use(trial.settings())) {
             var check = Check.of(engines, trial.query());
-            if (trial.settings().containsKey(Case.SHARE))
-                expectAmongRelatives(trial.query().sql(), check);
+            try {
+                if (trial.settings().containsKey(Case.SHARE)) {
+                    expectAmongRelatives(trial.query().sql(), check);
+                }
+            } catch (Exception | AssertionError | StackOverflowError error) {
+                return judgeError(check, error);
+            }
             return hear(check, () -> false);
         }
     }
@@ -65,15 +70,15 @@ record Court(Engines engines) {
         }
     }
 
-    /** So the case is one of a small batch, whose layout it may be reduced over. */
+    /** So the case is one of a small batch, whose layout it may be reduced over. A night would fail it for an error here. */
     private void expectAmongRelatives(String sql, Check check) {
         var dice = new Dice(sql.hashCode());
         var relatives = check.relatives(dice);
+        Hypercube.expect(engines.spark.sql(sql));
         try {
             relatives.forEach(relative -> Hypercube.expect(engines.spark.sql(relative)));
-            Hypercube.expect(engines.spark.sql(sql));
             if (!relatives.isEmpty() && dice.chance(0.5)) Outcome.of(engines.spark, relatives.get(0));
-        } catch (Exception | AssertionError notOnTrial) {
+        } catch (Exception notOnTrial) {
             // Other constants may overflow, and the case must be right all the same.
         }
     }
