@@ -8,6 +8,7 @@ import org.apache.spark.sql.catalyst.optimizer.ColumnPruning
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.SQLExecution
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
  * A query's plan over its survivors.
@@ -74,10 +75,7 @@ private object ReducedPlan {
     private def inPlace(open: OpenBlock, cube: CubeJoin): Option[LogicalPlan] = {
       val inputs = OpenBlock(cube.block.sources.map(_.plan))(open.cube, open.block).inputs
       val values = cube.totals.fold[Seq[Expression]](open.block.output)(_.ofOne(open.block.output))
-      val columns = values.zip(cube.output).map[NamedExpression] {
-        case (column: Attribute, as) if column.exprId == as.exprId => column
-        case (value, as) => Alias(value, as.name)(as.exprId)
-      }
+      val columns = PlanInternals.asColumns(values, cube.output)
       for {
         planner <- broadcasts if planner.canStay(open.joins.copy(inputs = inputs))
         joins <- planner.plan(open.joins.copy(inputs = inputs.lazyZip(open.children).map(optimised)), columns, cube)

@@ -104,7 +104,7 @@ object OpenedPlan {
   def finished(session: SparkSession, input: LogicalPlan): LogicalPlan = {
     val plan = PlanInternals.resume(session, input).optimizedPlan
     if (plan.output.map(_.exprId) == input.output.map(_.exprId)) plan
-    else Project(plan.output.zip(input.output).map { case (value, as) => Alias(value, as.name)(as.exprId) }, plan)
+    else Project(PlanInternals.asColumns(plan.output, input.output), plan)
   }
 
   def scansOf(opened: LogicalPlan): Seq[NumberedScan] = opened.collect { case scan: NumberedScan => scan }

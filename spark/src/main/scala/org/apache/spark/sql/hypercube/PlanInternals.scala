@@ -2,7 +2,7 @@ package org.apache.spark.sql.hypercube
 
 import hypercube.spark.rules.OptimizerBarrier
 import org.apache.spark.sql.catalyst.QueryPlanningTracker
-import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeMap, Exists, OuterReference}
+import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern.{LIMIT, OFFSET}
 import org.apache.spark.sql.classic.SparkSession
@@ -37,6 +37,12 @@ object PlanInternals {
     query <- Option(SQLExecution.getQueryExecution(id.toLong))
     if query.tracker.phases.contains(QueryPlanningTracker.OPTIMIZATION) && query.optimizedPlan == optimised
   } yield query.withCachedData
+
+  /** The values under the names and ids of these columns. Spark refuses an alias that has the id of its own child. */
+  def asColumns(values: Seq[Expression], columns: Seq[Attribute]): Seq[NamedExpression] = values.zip(columns).map {
+    case (same: Attribute, column) if same.exprId == column.exprId => same
+    case (value, column) => Alias(value, column.name)(column.exprId)
+  }
 
   private def notCollected(part: LogicalPlan): LogicalPlan =
     if (part.containsAnyPattern(LIMIT, OFFSET)) OptimizerBarrier(part) else part
