@@ -223,9 +223,12 @@ private[spark] object QueryReducer {
   def expect(session: SparkSession, optimised: LogicalPlan): Unit =
     graphsOf(session, optimised).foreach(LayoutCache.of(session.sparkContext).expect(session, _))
 
-  /** One for the query and one for each of its subqueries, where a scan can thin another. */
+  /** One for the query, and one for each subquery and computed input, where a scan can thin another. */
   private[batch] def graphsOf(session: SparkSession, optimised: LogicalPlan): Seq[ScanGraph] =
-    (optimised +: optimised.subqueriesAll).map(plan => ScanGraph.of(OpenedPlan.of(session, plan))).filterNot(_.isEmpty)
+    (optimised +: optimised.subqueriesAll).map(OpenedPlan.of(session, _)).flatMap { opened =>
+      val computed = OpenedPlan.scansOf(opened).flatMap(_.computed).distinct
+      Seq(ScanGraph.of(opened)).filterNot(_.isEmpty) ++ computed.flatMap(input => graphsOf(session, input.optimised))
+    }
 
   def isInBatch(session: SparkSession): Boolean = LayoutCache.of(session.sparkContext).batchOf(session).isDefined
 

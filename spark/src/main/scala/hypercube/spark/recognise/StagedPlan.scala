@@ -2,14 +2,16 @@ package hypercube.spark.recognise
 
 import scala.collection.mutable
 
+import hypercube.spark.codegen.WordTypes
 import hypercube.spark.recognise.Repeatability.makesAChoice
-import org.apache.spark.sql.catalyst.expressions.{Alias, Attribute, Cast, EvalMode}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Sum}
 import org.apache.spark.sql.catalyst.optimizer.InlineCTE
 import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, Filter, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.trees.TreePattern
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.PlanInternals
-import org.apache.spark.sql.types.{Decimal, DecimalType}
+import org.apache.spark.sql.types.{DataType, Decimal, DecimalType}
 
 /**
  * A query cut at its [[ComparedAggregates]]. Each is computed once, however many read it, and is then a table to them.
@@ -52,13 +54,26 @@ object StagedPlan {
   private def narrowed(part: LogicalPlan): LogicalPlan = {
     val values = ComparedAggregates.valuesOf(part)
     val columns = part.output.map { column =>
-      Some(column.dataType).filter(_ => values(column.exprId)) match {
-        case Some(wide: DecimalType) if wide.precision > Decimal.MAX_LONG_DIGITS && wide.scale <= FinestNarrowedScale =>
+      column.dataType match {
+        case wide: DecimalType if values(column.exprId) && isNarrowed(wide) =>
           Alias(Cast(column, DecimalType(Decimal.MAX_LONG_DIGITS, wide.scale), None, EvalMode.ANSI), column.name)()
         case _ => column
       }
     }
-    Project(columns, part)
+    Project(columns, part.transform { case aggregate: Aggregate => aggregate.transformExpressionsUp(summingWords) })
+  }
+
+  /** Spark adds decimals as longs only where that cannot overflow. A stage may fail, and so can afford to try. */
+  private def summingWords: PartialFunction[Expression, Expression] = {
+    case whole @ AggregateExpression(sum: Sum, _, _, _, _)
+        if WordTypes.areExact(sum.child.dataType) && isNarrowed(sum.dataType) =>
+      val words = Sum(UnscaledValue(sum.child), sum.evalContext.copy(evalMode = EvalMode.ANSI))
+      val wide = sum.dataType.asInstanceOf[DecimalType]
+      MakeDecimal(whole.copy(aggregateFunction = words), wide.precision, wide.scale)
+  }
+
+  private def isNarrowed(dataType: DataType): Boolean = PartialFunction.cond(dataType) { case wide: DecimalType =>
+    wide.precision > Decimal.MAX_LONG_DIGITS && wide.scale <= FinestNarrowedScale
   }
 
   /** Has the part's own columns, with their ids and types. */
