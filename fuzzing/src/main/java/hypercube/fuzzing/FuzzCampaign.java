@@ -31,6 +31,10 @@ public record FuzzCampaign(Class<?> target, Path corpus, int usualInputs, int he
         command.addAll(List.of(
                 "-Xmx" + heapMebibytes + "m",
                 "-XX:-OmitStackTraceInFastThrow",
+                // Jazzer inflates jars on many threads as it starts, which holds off the collector. After two tries the
+                // JVM would report a heap that is not full as exhausted (JDK-8192647).
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:GCLockerRetryAllocationCount=100",
                 "-cp",
                 System.getProperty("java.class.path"),
                 Jazzer.class.getName(),
