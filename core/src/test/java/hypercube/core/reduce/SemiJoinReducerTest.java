@@ -56,11 +56,11 @@ class SemiJoinReducerTest {
     @Test
     @Tag("slow")
     void soItDoesOverManyMoreLayouts() {
-        int trials = Integer.getInteger("trials", 600);
+        int trials = Integer.getInteger("trials", 1500);
         keepsEveryRow(1000, trials, RandomPlans::draw);
-        keepsEveryRow(1000, trials / 4, LayeredPlans::draw);
-        coversKeepEveryRow(1000, trials / 2, RandomPlans::draw);
-        coversKeepEveryRow(1000, trials / 8, LayeredPlans::draw);
+        keepsEveryRow(1000, trials / 10, LayeredPlans::draw);
+        coversKeepEveryRow(1000, trials / 5, RandomPlans::draw);
+        coversKeepEveryRow(1000, trials / 20, LayeredPlans::draw);
     }
 
     @Test
