@@ -2,6 +2,7 @@ package hypercube.core.layout;
 
 import hypercube.core.layout.PackedWords.CodeRange;
 import hypercube.core.tile.RangeFilter;
+import hypercube.core.tile.RowSets;
 import hypercube.core.tile.WordColumn;
 import java.util.Arrays;
 import java.util.Objects;
@@ -125,6 +126,26 @@ public final class PackedColumn {
         }
     }
 
+    /** Clears the bits of the rows whose entry is not in the set. */
+    public void keepEntries(long[] entries, long[] bits) {
+        boolean keepsNulls = nulls != null && RowSets.has(entries, entries() - 1);
+        boolean byRun = hasRunsAsEntries();
+        for (int at = 0, first = 0; at < bits.length; at++, first += Long.SIZE) {
+            long missing = nulls == null ? 0 : nulls.word(at * Long.BYTES);
+            long passing = 0;
+            if (isWorthReadingAll(bits[at])) {
+                passing = words.among(entries, first, Long.SIZE - Long.numberOfLeadingZeros(bits[at]));
+            } else {
+                for (long left = bits[at]; left != 0; left &= left - 1) {
+                    int row = first + Long.numberOfTrailingZeros(left);
+                    int entry = byRun ? runs.runOf(row) : (int) code(row);
+                    passing |= (entries[entry >>> 6] >>> entry & 1) << row;
+                }
+            }
+            bits[at] &= keepsNulls ? passing | missing : passing & ~missing;
+        }
+    }
+
     /** The values of these entries. Some may be those of no row, though they lie between values that are. */
     public WordColumn entryValues(int[] entries) {
         long[] values = new long[entries.length];
@@ -169,18 +190,19 @@ public final class PackedColumn {
 
     /** A bit for each of the 64 rows from {@code first} on that is a candidate and does not pass, and perhaps for others. */
     private long excluded(CodeRange passing, int first, long candidates) {
+        if (isWorthReadingAll(candidates)) {
+            return words.outside(passing, first, Long.SIZE - Long.numberOfLeadingZeros(candidates));
+        }
         long excluded = 0;
-        if (Long.bitCount(candidates) < SPARSE_ROWS) {
-            for (long left = candidates; left != 0; left &= left - 1) {
-                int i = Long.numberOfTrailingZeros(left);
-                excluded |= passing.excludes(code(first + i)) << i;
-            }
-        } else {
-            for (int i = Long.SIZE - 1 - Long.numberOfLeadingZeros(candidates); i >= 0; i--) {
-                excluded = excluded << 1 | passing.excludes(code(first + i));
-            }
+        for (long left = candidates; left != 0; left &= left - 1) {
+            int i = Long.numberOfTrailingZeros(left);
+            excluded |= passing.excludes(code(first + i)) << i;
         }
         return excluded;
+    }
+
+    private boolean isWorthReadingAll(long candidates) {
+        return runs == null && Long.bitCount(candidates) >= SPARSE_ROWS;
     }
 
     private int keepPresent(int[] rows, int count) {

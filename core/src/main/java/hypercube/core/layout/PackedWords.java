@@ -60,8 +60,31 @@ final class PackedWords {
     }
 
     long code(int index) {
-        long bit = (long) index * bits;
-        return bytes.word((int) (bit >>> 3)) >>> (bit & 7) & mask;
+        return codeAt((long) index * bits);
+    }
+
+    /** A bit for each of up to 64 words from {@code first} on, which is set if its code is outside the range. */
+    long outside(CodeRange range, int first, int count) {
+        long low = range.first();
+        long high = low + range.span();
+        long outside = 0;
+        long bit = (long) (first + count - 1) * bits;
+        for (int i = 0; i < count; i++, bit -= bits) {
+            long code = codeAt(bit);
+            outside += outside + (bits == Long.SIZE ? range.excludes(code) : (code - low | high - code) >>> 63);
+        }
+        return outside;
+    }
+
+    /** Likewise, but the bit is set if the code is in the set. */
+    long among(long[] codes, int first, int count) {
+        long among = 0;
+        long bit = (long) (first + count - 1) * bits;
+        for (int i = 0; i < count; i++, bit -= bits) {
+            long code = codeAt(bit);
+            among += among + (codes[(int) (code >>> 6)] >>> code & 1);
+        }
+        return among;
     }
 
     long decode(long code) {
@@ -89,6 +112,10 @@ final class PackedWords {
 
     StoredBytes bytes() {
         return bytes;
+    }
+
+    private long codeAt(long bit) {
+        return bytes.word((int) (bit >>> 3)) >>> (bit & 7) & mask;
     }
 
     private static long commonStep(long[] words, int size, long least, long span) {

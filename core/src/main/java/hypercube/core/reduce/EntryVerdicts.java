@@ -54,6 +54,11 @@ final class EntryVerdicts {
         return kept;
     }
 
+    /** Clears the bits of the rows that do not pass. The predicate must read just one column. */
+    void keep(long[] bits) {
+        columns.get(0).keepEntries(passing, bits);
+    }
+
     private ColumnarRows valuesOf(int from, int count) {
         var values = new WordColumn[columns.size()];
         int[] entries = new int[count];

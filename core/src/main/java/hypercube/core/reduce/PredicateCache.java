@@ -113,6 +113,10 @@ final class PredicateCache {
                     Arrays.setAll(bits, at -> bits[at] & known[at]);
                     return;
                 }
+                if (verdicts != null && columns.length == 1) {
+                    verdicts.keep(bits);
+                    return;
+                }
                 int[] rows = new int[2 * BATCH_ROWS];
                 for (int from = 0, to = 0; from < shard.size(); from = to) {
                     stopIfCancelled.run();

@@ -44,6 +44,7 @@ class PackedColumnTest {
                     column.appendEntries(rows, rows.length, entries);
                     assertTrue(Arrays.stream(entries).allMatch(entry -> entry < column.entries()), "seed " + seed);
                     assertEquals(expected, valuesOf(column.entryValues(entries)), "seed " + seed);
+                    if (column.entries() < 1 << 16) assertKeepsEntries(column, values.size(), rows, entries, random);
                 }
                 assertKeeps(RangeFilter.notNull(0), column, values, rows);
                 for (int turn = 0; turn < 8 && values.stream().anyMatch(Long.class::isInstance); turn++) {
@@ -81,6 +82,15 @@ class PackedColumnTest {
         Arrays.stream(rows).forEach(row -> RowSets.add(bits, row));
         column.keep(range, bits);
         assertArrayEquals(expected, RowSets.rows(bits), range::toString);
+    }
+
+    private static void assertKeepsEntries(PackedColumn column, int size, int[] rows, int[] entries, Random random) {
+        long[] wanted = random.longs(RowSets.none(column.entries()).length).toArray();
+        long[] bits = RowSets.none(size);
+        Arrays.stream(rows).forEach(row -> RowSets.add(bits, row));
+        column.keepEntries(wanted, bits);
+        var expected = IntStream.range(0, rows.length).filter(i -> RowSets.has(wanted, entries[i]));
+        assertArrayEquals(expected.map(i -> rows[i]).toArray(), RowSets.rows(bits));
     }
 
     private static long near(List<Object> values, Random random) {
