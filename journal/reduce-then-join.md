@@ -87,6 +87,6 @@ Not all covers pay. One took 47 core-seconds for three members. We choose them b
 
 ## What is left
 
-- The layout takes 64 bytes for each row of its tables and lives on the heap, so 96 million transfers do not fit a machine of 16 GiB. Such a night is not reduced at all. Memory-mapped files would let it outgrow the heap.
+- The layout is now compressed and may outgrow the heap. [Storing the layout](storing-the-layout.md) says what is left there.
 - The layout could be built while the batch is still being checked.
 - The reducer ignores `<>`, and any bound between atoms that share no key.

@@ -7,7 +7,7 @@ import java.util.Map;
  * What a layout will cost, known before it is built.
  *
  * @param rows exactly those that one building of it moves
- * @param memoryBytes about what it takes on all the executors together, by a sample of its tables
+ * @param memoryBytes about what it takes on all the executors together, mapped files included, by a sample of its tables
  */
 public record LayoutEstimate(long rows, long memoryBytes) {
     public Map<String, Object> fields() {
