@@ -17,25 +17,30 @@ private object KeyStatistics {
 
   private val ManyValues = 1000
 
-  /** Whether its first rows have so many values that shards by this key would be even. */
-  def hasManyValues(session: SparkSession, table: TableSnapshot, key: TableKey): Boolean =
-    words(session, table, key).take(1).exists(first => first.distinct.length >= ManyValues.min(first.length / 16))
+  /** Those that have so many values in the table's first rows that shards by them would be even. */
+  def withManyValues(session: SparkSession, table: TableSnapshot, keys: Seq[TableKey]): Seq[TableKey] = for {
+    first <- words(session, table, keys).take(1).toSeq
+    (key, own) <- keys.zip(first) if own.distinct.length >= ManyValues.min(own.length / 16)
+  } yield key
 
   /** A ceiling on the rows that have any one value, NULL aside. It is 1 for a unique key, and never 0. */
   def mostRowsOfAValue(session: SparkSession, table: TableSnapshot, key: TableKey): Int = {
-    val all = words(session, table, key).collect().flatten
+    val all = words(session, table, Seq(key)).collect().flatMap(_.head)
     Arrays.sort(all)
     var most = 1
     for (row <- all.indices) if (row >= most && all(row - most) == all(row)) most += 1
     most
   }
 
-  private def words(session: SparkSession, table: TableSnapshot, key: TableKey): RDD[Array[Long]] = {
-    val columns = key.columns.map(_._1)
-    val word = key.word(columns.indexOf)
+  /** For each chunk and key, the words of the rows in which no part of the key is null. */
+  private def words(session: SparkSession, table: TableSnapshot, keys: Seq[TableKey]): RDD[Seq[Array[Long]]] = {
+    val columns = keys.flatMap(_.columns.map(_._1)).distinct
+    val parts = keys.map(key => key.word(columns.indexOf) -> key.columns.map(part => columns.indexOf(part._1)))
     InputScans.rows(session, table.relation.get, columns.map(table.columns), None).map { (rows: ColumnarRows) =>
-      val all = KeyWords.of(word, rows)
-      Array.range(0, rows.size).filterNot(row => rows.columns.exists(_.isNull(row))).map(all)
+      parts.map { case (word, own) =>
+        val all = KeyWords.of(word, rows)
+        Array.range(0, rows.size).filterNot(row => own.exists(rows.columns()(_).isNull(row))).map(all)
+      }
     }
   }
 }

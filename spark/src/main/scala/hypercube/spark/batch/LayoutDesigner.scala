@@ -32,8 +32,8 @@ private object LayoutDesigner {
   /** What sorting takes for a row, beside the row itself. */
   private val SortBytes = 48
 
-  /** A join to a table that is so many times smaller may be on a key with few values, such as a currency. */
-  private val SmallTableRatio = 100
+  /** A copy of so few rows costs nothing, whatever its key. */
+  private val SmallTableRows = 10000
 
   /** Grouping in place saves about as much as a copy costs, so it takes a few such queries to pay for one. */
   private val GroupingsWorthACopy = 3
@@ -119,19 +119,14 @@ private object LayoutDesigner {
     tables.flatMap(table => if (table eq loser) table.withOneCopyLess else Some(table))
   }
 
-  /** @param meetsAPeer whether the table on the other side is not much smaller */
-  private final case class KeyUse(table: TableSnapshot, key: TableKey, meetsAPeer: Boolean, meetsComputed: Boolean)
+  private final case class KeyUse(table: TableSnapshot, key: TableKey, meetsComputed: Boolean)
 
-  /** A key with few values would crowd a few shards. The small table that it is looked up in is read whole instead. */
+  /** A key with few values, such as a currency, would crowd a few shards and thin nothing. */
   private def withManyValues(session: SparkSession, uses: Seq[KeyUse]): Seq[KeyUse] = {
-    val few = uses
-      .groupBy(use => use.table -> use.key)
-      .collect {
-        case ((table, key), all) if !all.exists(_.meetsAPeer) && !KeyStatistics.hasManyValues(session, table, key) =>
-          table -> key
-      }
-      .toSet
-    uses.filterNot(use => few(use.table -> use.key))
+    val even = uses.groupMap(_.table)(_.key).transform { (table, keys) =>
+      if (table.rows <= SmallTableRows) keys.distinct else KeyStatistics.withManyValues(session, table, keys.distinct)
+    }
+    uses.filter(use => even(use.table).contains(use.key))
   }
 
   private def chosenKeys(uses: Seq[KeyUse], queries: Int): Seq[TableKey] = {
@@ -158,11 +153,7 @@ private object LayoutDesigner {
         hop <- side.tableHops
         columns = ordered.flatMap(hop.variables.map(_.swap).get) if columns.size == ordered.size
         partners = sides.filter(_ ne side).flatMap(_.tableHops).map(tableOf)
-      } yield KeyUse(
-        tableOf(hop),
-        TableKey(columns),
-        partners.exists(_.rows * SmallTableRatio >= tableOf(hop).rows),
-        partners.exists(_.isComputed))
+      } yield KeyUse(tableOf(hop), TableKey(columns), partners.exists(_.isComputed))
     }.distinct
   }
 
@@ -181,11 +172,12 @@ private object LayoutDesigner {
           val unserved = atom.groupings
             .filterNot(_ => atom.read.table.isComputed)
             .filter(_.best(offered.getOrElse(atom.read.table, Nil)).isEmpty)
-          unserved.map(groupings => KeyUse(atom.read.table, groupings.common, meetsAPeer = true, meetsComputed = false))
+          unserved.map(groupings => KeyUse(atom.read.table, groupings.common, meetsComputed = false))
         }
         .distinct)
     val worthIt = mostFrequent(uses).collect {
-      case (use, count) if count >= GroupingsWorthACopy && KeyStatistics.hasManyValues(session, use.table, use.key) =>
+      case (use, count)
+          if count >= GroupingsWorthACopy && KeyStatistics.withManyValues(session, use.table, Seq(use.key)).nonEmpty =>
         use
     }
     uses.filter(worthIt.contains)
