@@ -89,4 +89,4 @@ Not all covers pay. One took 47 core-seconds for three members. We choose them b
 
 - The layout is now compressed and may outgrow the heap. [Storing the layout](storing-the-layout.md) says what is left there.
 - The layout could be built while the batch is still being checked.
-- The reducer ignores `<>`, and any bound between atoms that share no key.
+- The reducer ignores `<>`. A bound between atoms that share no key serves only for [what it implies](bounds.md#lags) between those that do.
