@@ -105,7 +105,7 @@ final class RowLayers {
     }
 
     static Syntax unionWithUnreadable(HopGrammar hops, Syntax below) {
-        var other = hops.dice().chance(0.6) ? Syntax.table("archive") : Layer.LIMIT.over(hops, hops.table());
+        var other = hops.dice().chance(0.5) ? Syntax.table("archive") : hops.dice().pick(Layer.LIMIT, Layer.FULL_JOIN).over(hops, hops.table());
         return union(hops, below, Syntax.of("SELECT * FROM $ t", other));
     }
 
