@@ -136,10 +136,8 @@ public final class BatchFuzzer {
     /** Returns the failures that are among the first of their kind. */
     private Map<Case, Failed> runBatch(
             String name, Engines engines, List<Case> trials, boolean losesAnExecutor, Dice dice) throws Exception {
-        trials.forEach(trial -> expect(engines, trial));
-        var verdicts = trials.stream()
-                .map(trial -> analysts.submit(() -> hear(engines, trial)))
-                .toList();
+        var hearings = trials.stream().map(trial -> announce(engines, trial)).toList();
+        var verdicts = hearings.stream().map(analysts::submit).toList();
         // The first queries wait for the layout, so a loss among them strikes while that is built.
         int lossBefore = dice.chance(0.3) ? 0 : dice.between(1, trials.size() / 2);
         var aim = new Dice(dice.between(0, 1 << 30));
@@ -154,11 +152,13 @@ public final class BatchFuzzer {
         return novel;
     }
 
-    private static void expect(Engines engines, Case trial) {
+    /** A night fails a query that cannot be announced, so that error is judged like any other. */
+    private Callable<Verdict> announce(Engines engines, Case trial) {
         try {
             Hypercube.expect(engines.spark.sql(trial.query().sql()));
-        } catch (Exception invalid) {
-            // It fails again when it is run, and is judged then.
+            return () -> hear(engines, trial);
+        } catch (Exception | AssertionError error) {
+            return () -> new Court(engines).judgeError(Check.of(engines, trial.query()), error);
         }
     }
 

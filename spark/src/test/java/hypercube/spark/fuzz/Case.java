@@ -61,7 +61,8 @@ record Case(Database database, Map<String, String> settings, Statement query) {
     static Map<String, String> drawLayeredSettings(Dice dice) {
         var settings = drawBatchSettings(dice);
         if (dice.chance(0.15)) settings.put("spark.hypercube.workers", "" + dice.between(2, 12));
-        if (dice.chance(0.2)) settings.put("spark.hypercube.cellMemory", "" + SCALE * dice.magnitude(2_000, 50_000));
+        if (dice.chance(0.35)) settings.put("spark.hypercube.cellMemory", "" + SCALE * dice.magnitude(2_000, 50_000));
+        if (dice.chance(0.5)) settings.put("spark.hypercube.stayRows", "" + SCALE * dice.magnitude(1, 100));
         if (dice.chance(0.2)) settings.remove("spark.hypercube.eager");
         if (dice.chance(0.3)) settings.put(ZONE, "Europe/London");
         // Validation takes a third of these long plans' time.

@@ -101,7 +101,7 @@ record Court(Engines engines) {
      * Stock Spark may answer only because one of its own bugs has dropped the bad row. That excuses the error if DuckDB
      * raises one too, and Spark's joins raise the same once those bugs are mended.
      */
-    private Verdict judgeError(Check check, Throwable error) throws SQLException {
+    Verdict judgeError(Check check, Throwable error) throws SQLException {
         var condition = condition(error);
         if (condition.isEmpty()) return Failed.by(error);
         if (errorIn(engines.stock, check).equals(condition)) return new Verdict.Shared(condition.get());

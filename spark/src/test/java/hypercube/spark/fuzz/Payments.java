@@ -77,7 +77,8 @@ final class Payments {
         return drawing.kinds.withTables(List.of(
                 drawing.payments("payments", rows, earlier),
                 drawing.payments("payouts", rows / dice.between(1, 4), earlier),
-                drawing.payments("archive", rows / 10, earlier).withStorage(dice.pick(Storage.VALUES, Storage.PARQUET), 1),
+                drawing.payments("archive", rows / 10, earlier)
+                        .withStorage(dice.pick(Storage.VALUES, Storage.PARQUET), 1),
                 drawing.parties(),
                 drawing.rates()));
     }

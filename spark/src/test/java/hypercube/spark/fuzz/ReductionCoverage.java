@@ -6,21 +6,26 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Counts how often a reduction really got through each construct of the {@link LayeredQueries}. A query that reads all of
  * its rows says nothing about the rules that drop them, so a run with too few that did not is no pass.
  *
- * <p>A construct counts only if all of the query's hops are one CTE, and the semi-joins left a quarter of the rows at most.
- * They could hardly have done so if the construct had stopped them.
+ * <p>A query's constructs count only if the reduction took a quarter of the rows from every one of its large scans, and
+ * all of them from none. It could hardly have done so if a construct had stopped it.
  */
 final class ReductionCoverage {
     private static final String THROUGH = "reduced through ";
     private static final String DRAWN = "with ";
     private static final String IN_ONE_TASK = "survivors joined in one task";
-    private static final String IN_A_GRID = "survivors read in place, by a grid";
+    private static final String IN_A_GRID = "survivors joined by a grid";
+    private static final String WHERE_THEY_LIE = "survivors joined where they lie";
     private static final String WITHOUT_A_BLOCK = "survivors left to Spark's operators";
+
+    private static final List<String> WAYS = List.of(IN_ONE_TASK, WHERE_THEY_LIE, IN_A_GRID, WITHOUT_A_BLOCK);
+
+    private static final int LARGE_SCAN_ROWS = Database.LARGEST_TABLE / 10;
+    private static final double MOST_LEFT = 0.75;
 
     /** Each construct that is drawn so often must have been reduced through. */
     private static final int ENOUGH_DRAWS = 300;
@@ -29,8 +34,6 @@ final class ReductionCoverage {
     private static final Set<Layer> OBSTACLES =
             EnumSet.of(Layer.LIMIT, Layer.FULL_JOIN, Layer.UNION_WITH_UNREADABLE, Layer.GLOBAL_AGGREGATE, Layer.ROLLUP);
 
-    private static final Pattern SURVIVORS =
-            Pattern.compile("Semi-joins over the layout leave ([\\d,]+) of about ([\\d,]+) ");
     private static final Pattern DECLINED = Pattern.compile("reads its tables unreduced: ([^\\d.:]{1,60})");
 
     private ReductionCoverage() {}
@@ -43,19 +46,19 @@ final class ReductionCoverage {
         DECLINED.matcher(estimate.text())
                 .results()
                 .forEach(why -> traits.add("unreduced: " + why.group(1).strip()));
-        if (outcome.report().reduction().measured().isPresent()
-                && estimate.blocks().isEmpty()) traits.add(WITHOUT_A_BLOCK);
-        if (outcome.reducedBlocks() > 0)
-            traits.add(outcome.singleCells() == estimate.blocks().size() ? IN_ONE_TASK : IN_A_GRID);
+        if (estimate.scans().isEmpty()) return traits;
 
-        long[] left = new long[2];
-        SURVIVORS.matcher(estimate.text()).results().forEach(rows -> {
-            left[0] += number(rows.group(1));
-            left[1] += number(rows.group(2));
-        });
-        if (left[0] > 0
-                && 4 * left[0] <= left[1]
-                && !constructs.contains(LayeredQueries.Shape.PATH_OVER_OWN_HOPS.name())) {
+        if (estimate.blocks().isEmpty()) traits.add(WITHOUT_A_BLOCK);
+        if (outcome.singleCells() > 0) traits.add(IN_ONE_TASK);
+        int staying = estimate.text().split("stays where it is", -1).length - 1;
+        if (staying > 0) traits.add(WHERE_THEY_LIE);
+        if (estimate.blocks().size() > outcome.singleCells() + staying) traits.add(IN_A_GRID);
+
+        var large = estimate.scans().stream()
+                .filter(scan -> scan.filteredRows() >= LARGE_SCAN_ROWS)
+                .toList();
+        if (!large.isEmpty()
+                && large.stream().allMatch(scan -> scan.rows() > 0 && scan.rows() <= MOST_LEFT * scan.filteredRows())) {
             constructs.forEach(construct -> traits.add(THROUGH + construct));
         }
         return traits;
@@ -72,19 +75,10 @@ final class ReductionCoverage {
             }
         }
         int queries = tally.of(FuzzTally.QUERIES);
-        if (Stream.of(IN_ONE_TASK, IN_A_GRID, WITHOUT_A_BLOCK)
-                        .mapToInt(tally::of)
-                        .sum()
-                < queries / 3) {
+        if (WAYS.stream().mapToInt(tally::of).sum() < queries / 3) {
             objections.add("too few queries were reduced");
         }
-        Stream.of(IN_ONE_TASK, IN_A_GRID, WITHOUT_A_BLOCK)
-                .filter(way -> tally.of(way) < queries / 500)
-                .forEach(way -> objections.add("too few " + way));
+        WAYS.stream().filter(way -> tally.of(way) < queries / 500).forEach(way -> objections.add("too few " + way));
         return objections;
-    }
-
-    private static long number(String grouped) {
-        return Long.parseLong(grouped.replace(",", ""));
     }
 }

@@ -105,7 +105,9 @@ final class RowLayers {
     }
 
     static Syntax unionWithUnreadable(HopGrammar hops, Syntax below) {
-        var other = hops.dice().chance(0.5) ? Syntax.table("archive") : hops.dice().pick(Layer.LIMIT, Layer.FULL_JOIN).over(hops, hops.table());
+        var other = hops.dice().chance(0.5)
+                ? Syntax.table("archive")
+                : hops.dice().pick(Layer.LIMIT, Layer.FULL_JOIN).over(hops, hops.table());
         return union(hops, below, Syntax.of("SELECT * FROM $ t", other));
     }
 
