@@ -65,6 +65,11 @@ public record Outcome(Answer answer, QueryReport report) {
         return blocksThatNote("one task joins them all");
     }
 
+    /** How many blocks left their largest input where it was. */
+    public int stayingBlocks() {
+        return blocksThatNote("stays where it is");
+    }
+
     /** Rows shuffled over rows estimated. */
     public double accuracy() {
         long estimated = report.estimate().rows();

@@ -61,8 +61,15 @@ record Case(Database database, Map<String, String> settings, Statement query) {
     static Map<String, String> drawLayeredSettings(Dice dice) {
         var settings = drawBatchSettings(dice);
         if (dice.chance(0.15)) settings.put("spark.hypercube.workers", "" + dice.between(2, 12));
-        if (dice.chance(0.35)) settings.put("spark.hypercube.cellMemory", "" + SCALE * dice.magnitude(2_000, 50_000));
-        if (dice.chance(0.5)) settings.put("spark.hypercube.stayRows", "" + SCALE * dice.magnitude(1, 100));
+        if (dice.chance(0.2)) settings.put("spark.hypercube.cellMemory", "" + SCALE * dice.magnitude(2_000, 50_000));
+        if (dice.chance(0.25)) {
+            // Only a block that is too large for one task, and that asks for no grid, leaves an input where it is.
+            settings.put("spark.hypercube.stayRows", "" + SCALE * dice.magnitude(1, 30));
+            settings.put("spark.hypercube.cellMemory", "" + SCALE * dice.magnitude(1_000, 5_000));
+            Stream.of("spark.hypercube.workers", "spark.sql.autoBroadcastJoinThreshold")
+                    .forEach(settings::remove);
+            if (dice.chance(0.2)) settings.put("spark.hypercube.reduce", "false");
+        }
         if (dice.chance(0.2)) settings.remove("spark.hypercube.eager");
         if (dice.chance(0.3)) settings.put(ZONE, "Europe/London");
         // Validation takes a third of these long plans' time.

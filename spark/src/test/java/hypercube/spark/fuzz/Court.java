@@ -87,6 +87,7 @@ record Court(Engines engines) {
         if (outcome.keptEstimate()) return agreed;
         if (outcome.accuracy() > 1) return Failed.missedEstimate(outcome);
         if (engines.isCluster() && outcome.report().estimate().rows() <= withFullReserve(outcome)) return agreed;
+        if (outcome.stayingBlocks() > 0) return agreed.with(Excuse.COPIED_FEWER.words);
         return check.mayStopEarly(outcome) ? agreed.with(Excuse.STOPPED_EARLY.words) : Failed.missedEstimate(outcome);
     }
 

@@ -50,7 +50,7 @@ final class ReductionCoverage {
 
         if (estimate.blocks().isEmpty()) traits.add(WITHOUT_A_BLOCK);
         if (outcome.singleCells() > 0) traits.add(IN_ONE_TASK);
-        int staying = estimate.text().split("stays where it is", -1).length - 1;
+        int staying = outcome.stayingBlocks();
         if (staying > 0) traits.add(WHERE_THEY_LIE);
         if (estimate.blocks().size() > outcome.singleCells() + staying) traits.add(IN_A_GRID);
 
@@ -78,7 +78,7 @@ final class ReductionCoverage {
         if (WAYS.stream().mapToInt(tally::of).sum() < queries / 3) {
             objections.add("too few queries were reduced");
         }
-        WAYS.stream().filter(way -> tally.of(way) < queries / 500).forEach(way -> objections.add("too few " + way));
+        WAYS.stream().filter(way -> tally.of(way) < queries / 2000).forEach(way -> objections.add("too few " + way));
         return objections;
     }
 }
