@@ -102,6 +102,9 @@ class GroupsInPlaceTest {
             over a window        | 1.00 | SELECT payer, date(at), sum(n) FROM (SELECT *, count(*) OVER (PARTITION BY payee) AS n FROM pays) GROUP BY 1, 2 HAVING count(*) >= 3
             a window's count     | 0.50 | SELECT id, n FROM (SELECT *, PACE AS n FROM pays) WHERE n > 2
             its largest          | 0.50 | SELECT payer, date(at), min(n) FROM (SELECT *, PACE AS n FROM pays) GROUP BY 1, 2 HAVING max(n) > 2
+            over pairs           | 0.50 | SELECT * FROM (SELECT *, PACE AS n FROM (SELECT payer, payee, min(at) AS at, sum(id) FROM pays GROUP BY 1, 2)) WHERE n > 2
+            by their latest day  | 0.50 | SELECT payer, date(at), sum(n) FROM (SELECT payer, amount, max(at) AS at, sum(id) AS n FROM pays GROUP BY 1, 2) GROUP BY 1, 2 HAVING count(*) > 2
+            over their totals    | 1.40 | SELECT payer, date(at), sum(n) FROM pays JOIN (SELECT payee, count(*) AS n FROM pays GROUP BY 1) USING (payee) GROUP BY 1, 2 HAVING count(*) > 2
             across partitions    | 1.00 | SELECT payee, min(n) FROM (SELECT *, PACE AS n FROM pays) GROUP BY 1 HAVING max(n) > 2
             """)
     void smallGroupsAreDroppedInTheShards(String name, double part, String query) {
@@ -110,7 +113,7 @@ class GroupsInPlaceTest {
             spark.conf().set("spark.sql.session.timeZone", zone);
             var outcome = run(query.replace("PACE", pace));
             assertTrue(outcome.answer().rows().size() > 1);
-            if (part < 1 && zone.startsWith("-")) {
+            if (part != 1 && zone.startsWith("-")) {
                 assertTrue(survivors(outcome) <= part * ROWS, outcome.report().fields()::toString);
             }
         }

@@ -1,56 +1,13 @@
 package hypercube.spark.recognise.scans
 
-import hypercube.core.reduce.Quorum.Clock
 import hypercube.spark.recognise.FlattenedJoins.{conjuncts, isPlain, substitute}
 import hypercube.spark.recognise.{TableKey, TableSnapshot}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count, Max}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count, Max, Min, Sum}
 import org.apache.spark.sql.catalyst.plans._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.DateTimeUtils
 import org.apache.spark.sql.types.LongType
-
-/**
- * Says that a group or a partition is needed only if so many rows of some scans have its keys.
- *
- * @param scans one for each branch of a union, with what it has of each key
- * @param frame if the rows must share a window's frame, their last key is no key but what this clock reads
- * @param lookups the tables that were joined on the way, each of which may repeat a row as often as it has one key
- */
-private final case class Iceberg(
-    rows: Long,
-    scans: Seq[(NumberedScan, Seq[Expression])],
-    isWindow: Boolean,
-    frame: Option[Clock],
-    lookups: Seq[(TableSnapshot, TableKey)]) {
-
-  /** @param atomOf by scan, its witness in the conjunction that the rows are counted in */
-  def over(atomOf: Map[Int, Int]): Option[HopQuorum] =
-    Option.when(scans.forall(own => atomOf.contains(own._1.number))) {
-      val hops = scans.map { case (scan, keys) =>
-        val columns = keys.dropRight(frame.size).zipWithIndex.flatMap { case (key, variable) =>
-          ordinalIn(scan, key).map(ordinal => (ordinal, key.dataType) -> variable)
-        }
-        TableHop(atomOf(scan.number), columns.toMap)
-      }
-      val places = scans.head._2.indices
-      val clocks =
-        if (isWindow) frame.flatMap(clock => times(places.last)(time => Some(time -> clock)))
-        else places.flatMap(times(_)(Clocks.ofKey)).minByOption { case (_, clock) => clock.unit + clock.span }
-      HopQuorum(hops, rows, clocks, isWindow, lookups)
-    }
-
-  /** None unless one clock reads a column of each scan for the key at this place. */
-  private def times(place: Int)(clockOf: Expression => Option[(Expression, Clock)]): Option[(Seq[Int], Clock)] = {
-    val (columns, clocks) = scans.flatMap { case (scan, keys) =>
-      clockOf(keys(place)).flatMap { case (time, clock) => ordinalIn(scan, time).map(_ -> clock) }
-    }.unzip
-    Option.when(columns.size == scans.size && clocks.distinct.size == 1)(columns -> clocks.head)
-  }
-
-  private def ordinalIn(scan: NumberedScan, value: Expression): Option[Int] =
-    scan.output.find(value.semanticEquals).flatMap(scan.table.ordinalOf)
-}
 
 /**
  * The rules by which a floor on a count becomes a floor on the rows of scans, as in the iceberg queries of Fang et al. A
@@ -78,7 +35,10 @@ private object IcebergRules {
       val tags =
         filter.toSeq.flatMap(conjuncts).collect { case EqualTo(tag: Attribute, value: Literal) => tag -> value }
       val demand = Demand(aggregate.groupingExpressions, Option.when(isDistinct)(counted), tags)
-      trace(aggregate.child, demand).map(found => Iceberg(rows, found.scans, isWindow = false, None, found.lookups))
+      ofGroups(aggregate, demand, rows)
+    case (Coalesce(Seq(AggregateExpression(Sum(weight, _), _, false, None, _), Literal(0L, _))), rows)
+        if countsTuples(aggregate.child, weight) =>
+      ofGroups(aggregate, Demand(aggregate.groupingExpressions, None, Nil), rows)
     case _ => None
   }
 
@@ -112,6 +72,17 @@ private object IcebergRules {
     }.toMap
   }
 
+  private def ofGroups(aggregate: Aggregate, demand: Demand, rows: Long): Option[Iceberg] =
+    trace(aggregate.child, demand).map(found => Iceberg(rows, found.scans, isWindow = false, None, found.lookups))
+
+  /** Whether it is the count that a block gives with each of its groups of tuples, or else 0. */
+  private def countsTuples(plan: LogicalPlan, weight: Expression): Boolean = (plan, weight) match {
+    case (_, If(_, count, Literal(0L, _))) => countsTuples(plan, count)
+    case (_: Project | _: Filter, _) => countsTuples(plan.children.head, weight)
+    case (block: OpenBlock, _) => block.cube.totals.isDefined && weight.semanticEquals(block.output.last)
+    case _ => false
+  }
+
   /**
    * Asks for so many rows of a plan with equal keys.
    *
@@ -143,8 +114,11 @@ private object IcebergRules {
 
     // Different groups have different rows, and those differ in the groups' keys.
     case Aggregate(keys, columns, child, _) if keys.nonEmpty =>
-      val own = demand.below(definedBy(columns.filterNot(_.exists(_.isInstanceOf[AggregateExpression]))))
-      trace(child, if (own.tellsApart(child)) own else own.copy(distinct = Some(keys)))
+      val own = demand.below(definedBy(columns))
+      val values = own.keys.map(_.transformDown {
+        case AggregateExpression(extreme @ (_: Min | _: Max), _, _, None, _) => OfSomeRow(extreme.children.head)
+      })
+      trace(child, Demand(values, if (own.tellsApart(child)) own.distinct else Some(keys), own.tags))
     case Expand(projections, output, child) =>
       val each = projections.map(values => demand.below(output.map(_.exprId).zip(values).toMap))
       each.filterNot(_.tags.exists { case (tag, value) => tag.isInstanceOf[Literal] && tag != value }) match {
@@ -180,7 +154,7 @@ private object IcebergRules {
       } yield found.copy(lookups = found.lookups ++ lookups)
   }
 
-  /** Each of the inputs as a table, with the columns that are fixed by the rows before it. */
+  /** The inputs as tables, each with the columns that are fixed by the rows before it. None if one cannot be told so. */
   private def lookupsFrom(
       fixed: AttributeSet,
       inputs: Seq[LogicalPlan],
@@ -190,17 +164,21 @@ private object IcebergRules {
     if (inputs.isEmpty) Some(Nil)
     else
       inputs.iterator.flatMap(input => keyOfTable(input, keys).map(input -> _)).nextOption().flatMap {
-        case (input, key) => lookupsFrom(fixed ++ input.outputSet, inputs.filter(_ ne input), conditions).map(key +: _)
+        case (input, key) => lookupsFrom(fixed ++ input.outputSet, inputs.filter(_ ne input), conditions).map(key ++ _)
       }
   }
 
-  private def keyOfTable(input: LogicalPlan, keys: Seq[Expression]): Option[(TableSnapshot, TableKey)] = input match {
+  /** It is empty for an aggregate, which has one row for each value of its keys. */
+  private def keyOfTable(input: LogicalPlan, keys: Seq[Expression]): Option[Seq[(TableSnapshot, TableKey)]] = input match {
     case Filter(_, child) => keyOfTable(child, keys)
     case Project(columns, child) => keyOfTable(child, keys.map(substitute(_, definedBy(columns))))
+    case Aggregate(groups, columns, _, _) =>
+      val fixed = keys.map(substitute(_, definedBy(columns)))
+      Option.when(groups.forall(group => group.isInstanceOf[Attribute] && fixed.exists(group.semanticEquals)))(Nil)
     case scan: NumberedScan =>
       val columns = scan.output.filter(own => keys.exists(own.semanticEquals))
-      Option.when(columns.nonEmpty)(
-        scan.table -> TableKey(columns.map(own => (scan.table.ordinalOf(own).get, own.dataType))))
+      val key = TableKey(columns.map(own => (scan.table.ordinalOf(own).get, own.dataType)))
+      Option.when(columns.nonEmpty)(Seq(scan.table -> key))
     case _ => None
   }
 
