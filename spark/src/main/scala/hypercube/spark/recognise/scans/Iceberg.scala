@@ -39,7 +39,9 @@ private final case class Iceberg(
   /** None unless one clock reads a column of each scan for the key at this place. */
   private def times(place: Int)(clockOf: Expression => Option[(Expression, Clock)]): Option[(Seq[Int], Clock)] = {
     val (columns, clocks) = scans.flatMap { case (scan, keys) =>
-      clockOf(keys(place).transformUp { case OfSomeRow(value) => value }).flatMap { case (time, clock) => ordinalIn(scan, time).map(_ -> clock) }
+      clockOf(keys(place).transformUp { case OfSomeRow(value) => value }).flatMap { case (time, clock) =>
+        ordinalIn(scan, time).map(_ -> clock)
+      }
     }.unzip
     Option.when(columns.size == scans.size && clocks.distinct.size == 1)(columns -> clocks.head)
   }

@@ -169,18 +169,19 @@ private object IcebergRules {
   }
 
   /** It is empty for an aggregate, which has one row for each value of its keys. */
-  private def keyOfTable(input: LogicalPlan, keys: Seq[Expression]): Option[Seq[(TableSnapshot, TableKey)]] = input match {
-    case Filter(_, child) => keyOfTable(child, keys)
-    case Project(columns, child) => keyOfTable(child, keys.map(substitute(_, definedBy(columns))))
-    case Aggregate(groups, columns, _, _) =>
-      val fixed = keys.map(substitute(_, definedBy(columns)))
-      Option.when(groups.forall(group => group.isInstanceOf[Attribute] && fixed.exists(group.semanticEquals)))(Nil)
-    case scan: NumberedScan =>
-      val columns = scan.output.filter(own => keys.exists(own.semanticEquals))
-      val key = TableKey(columns.map(own => (scan.table.ordinalOf(own).get, own.dataType)))
-      Option.when(columns.nonEmpty)(Seq(scan.table -> key))
-    case _ => None
-  }
+  private def keyOfTable(input: LogicalPlan, keys: Seq[Expression]): Option[Seq[(TableSnapshot, TableKey)]] =
+    input match {
+      case Filter(_, child) => keyOfTable(child, keys)
+      case Project(columns, child) => keyOfTable(child, keys.map(substitute(_, definedBy(columns))))
+      case Aggregate(groups, columns, _, _) =>
+        val fixed = keys.map(substitute(_, definedBy(columns)))
+        Option.when(groups.forall(group => group.isInstanceOf[Attribute] && fixed.exists(group.semanticEquals)))(Nil)
+      case scan: NumberedScan =>
+        val columns = scan.output.filter(own => keys.exists(own.semanticEquals))
+        val key = TableKey(columns.map(own => (scan.table.ordinalOf(own).get, own.dataType)))
+        Option.when(columns.nonEmpty)(Seq(scan.table -> key))
+      case _ => None
+    }
 
   private def floored(columns: Seq[NamedExpression], floors: Floors): Seq[(Expression, Long)] =
     columns.collect { case alias: Alias if floors.contains(alias.exprId) => alias.child -> floors(alias.exprId) }
