@@ -60,6 +60,17 @@ A predicate over columns with few values is evaluated once for each combination 
 | `lower(status) = 'settled'`, for the first query | 119 | 2.6 |
 | The same, for later ones | 3.4 | 0.03 |
 
+## On 8 cores with the heap of a 16 GiB machine
+
+One cold run each, of 50 varied queries without the unfiltered triangles. Other work shared those cores. The page cache was not limited, but the process with its mapped files stayed under 13 GiB.
+
+| Transfers | Seconds | Core-seconds | The layout | Most scratch space | The tables in the store |
+|--:|--:|--:|--:|--:|--:|
+| 24 million | 40 | 147 | 1.17 GB | None | 0.5 GB |
+| 96 million | 113 | 382 | 4.75 GB | 1.7 GB | 2.0 GB |
+
+The answers were checked against DuckDB's only at 24 million. With the same heap, the layered night's layout at scale 24 took about 110 core-seconds and 2.1 GB of scratch space.
+
 ## What is left
 
 - The other end of a payment is the largest column, at up to 18 bytes. Packing strings by their alphabet would about halve it.
