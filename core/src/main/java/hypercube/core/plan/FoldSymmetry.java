@@ -30,6 +30,13 @@ record FoldSymmetry(long core, List<Integer> variables) {
                 .toList();
     }
 
+    /** Those of the variables that join the core to itself. The others only lead to lookups. */
+    List<Integer> inner(JoinQuery query) {
+        return variables.stream()
+                .filter(variable -> Long.bitCount(query.holders(variable) & core) > 1)
+                .toList();
+    }
+
     private static long withoutTails(JoinQuery query, long atoms) {
         long kept = JoinQuery.setOf(IntStream.of(JoinQuery.members(atoms))
                 .filter(atom -> query.atom(atom).keys().stream()

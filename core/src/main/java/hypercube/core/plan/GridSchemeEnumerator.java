@@ -19,7 +19,7 @@ final class GridSchemeEnumerator {
         this.query = statistics.query();
         this.bands = bands;
         this.separate = GridScheme.separate(query, dimensions(variable -> true));
-        this.folded = FoldSymmetry.of(query).stream().map(this::fold).toList();
+        this.folded = FoldSymmetry.of(query).stream().flatMap(this::folds).toList();
     }
 
     /** The textbook's scheme, in which each atom is routed separately, with bands added. */
@@ -44,9 +44,22 @@ final class GridSchemeEnumerator {
                 .toList();
     }
 
-    private GridScheme fold(FoldSymmetry symmetry) {
+    /**
+     * Where every hop of a ring has the same lookups, their keys are alike too. Folding them would make too many points,
+     * and hashing them apart would part the hops. So one more scheme hashes only the ring, and copies the lookups.
+     */
+    private Stream<GridScheme> folds(FoldSymmetry symmetry) {
+        GridScheme whole = fold(symmetry, variable -> !symmetry.variables().contains(variable));
+        List<Integer> inner = symmetry.inner(query);
+        return inner.isEmpty() || inner.size() == query.variables().size()
+                ? Stream.of(whole)
+                : Stream.of(whole, fold(new FoldSymmetry(symmetry.core(), inner), variable -> false));
+    }
+
+    /** @param hashed the variables that get dimensions of their own */
+    private GridScheme fold(FoldSymmetry symmetry, IntPredicate hashed) {
         List<GridDimension> dimensions = new ArrayList<>(List.of(new GridDimension.Keys(symmetry.variables())));
-        dimensions.addAll(dimensions(variable -> !symmetry.variables().contains(variable)));
+        dimensions.addAll(dimensions(hashed));
         // A band that parts the core's atoms would keep them from sharing tiles.
         dimensions.removeIf(dimension -> dimension instanceof GridDimension.Bands some
                 && (some.band().atoms() & symmetry.core()) != symmetry.core());
