@@ -1,58 +1,76 @@
 package hypercube.core.shuffle;
 
-import hypercube.core.join.JoinOrder;
 import hypercube.core.join.LocalJoin;
 import hypercube.core.join.PartRange;
-import hypercube.core.join.SlicePartitioner;
 import hypercube.core.query.Atom;
+import hypercube.core.query.JoinQuery;
 import hypercube.core.route.GridRegion;
 import hypercube.core.stats.KeyFilter;
 import hypercube.core.tile.ParallelLoop;
 import hypercube.core.tile.RowGatherer;
 import hypercube.core.tile.TileBlock;
-import hypercube.core.tile.WordHash;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Takes a region that is too large for memory apart into joins that fit.
  *
  * <p>The atoms are nested loops over batches of their rows. A batch takes only the rows whose keys the outer batches
  * have, so a small outer batch makes for small inner ones, and the inner loops seldom need a second turn. The other
- * rows are only streamed past a filter, which costs a tenth of indexing them.
+ * rows are only streamed past a filter, which costs a tenth of indexing them. Where the first atom has many batches,
+ * most of those rows have been {@link SiftedTiles sifted out} beforehand.
  */
-final class OutOfCoreJoin {
+final class OutOfCoreJoin implements AutoCloseable {
     /** Less is not worth the many turns that smaller batches would take. */
     private static final long LEAST_BYTES = 4 << 20;
 
     private static final int MOST_BATCHES_IN_LESS = 32;
+    /** With fewer batches than this, the first atom's rows are just taken as they come. */
+    private static final double WORTH_A_TREE = 1.5;
 
     private final LocalJoin join;
-    private final PartRange parts;
     private final long roomBytes;
+    /** The room that a leaf is cut to fit. */
+    private final long leafBytes;
+
     private final List<BatchLoop> loops = new ArrayList<>();
-    private int depth;
+    /** The nodes above the batch in hand, the lowest first. */
+    private final Deque<SiftedTiles> path = new ArrayDeque<>();
+
+    private SiftedTiles leaf;
+    private int depth = -1;
     private int batches;
 
     OutOfCoreJoin(TileBuffer buffer, GridRegion region, PartRange parts, LocalJoin join, long roomBytes) {
         this.join = join;
-        this.parts = parts;
         this.roomBytes = roomBytes;
         for (int atom : join.order().atoms(join.query())) {
-            loops.add(new BatchLoop(atom, buffer.blocks(region, atom), buffer.schema(atom)));
+            loops.add(new BatchLoop(atom, buffer.schema(atom)));
         }
+        List<List<TileBlock>> blocks = IntStream.range(0, loops.size())
+                .mapToObj(atom -> buffer.blocks(region, atom))
+                .toList();
+        double share = Slice.shareOfRoom(loops.size());
+        double bytes = firstBytes(blocks.get(loops.get(0).atom), BatchFilter.of(join.query(), join.order(), parts, 1));
+        this.leafBytes =
+                bytes <= MOST_BATCHES_IN_LESS * share * roomBytes ? roomBytes : Math.max(roomBytes, LEAST_BYTES);
+        double overflow = bytes / share / Math.max(1, leafBytes);
+        int count = overflow < WORTH_A_TREE ? 1 : (int) (Slice.FINEST_SIFTING * overflow);
+        enter(new SiftedTiles(
+                buffer, join, blocks, BatchFilter.of(join.query(), join.order(), parts, count), count == 1));
     }
 
     /** The inputs of the next join, by atom; or null. The last ones must be out of use. */
     List<UnpackedTiles> next() {
-        while (depth >= 0) {
+        while (depth >= 0 || nextLeaf()) {
             if (!loops.get(depth).nextBatch()) {
                 depth--;
             } else if (depth < loops.size() - 1) {
                 BatchLoop outer = loops.get(depth);
-                loops.get(++depth).open(outer.filtersWithin());
+                loops.get(++depth).open(outer.filterWithin());
             } else {
                 var inputs = new UnpackedTiles[loops.size()];
                 loops.forEach(loop -> inputs[loop.atom] = loop.batch);
@@ -60,6 +78,45 @@ final class OutOfCoreJoin {
             }
         }
         return null;
+    }
+
+    @Override
+    public void close() {
+        while (!path.isEmpty()) {
+            path.pop().close();
+        }
+    }
+
+    /** About what the slice's rows of the first atom take; or 0 if they surely fit, or have no key to be divided by. */
+    private double firstBytes(List<TileBlock> blocks, BatchFilter slice) {
+        BatchLoop first = loops.get(0);
+        if (slice.first().binds().isEmpty()
+                || first.schema.unpackedBytes(blocks) < Slice.shareOfRoom(loops.size()) * roomBytes) {
+            return 0;
+        }
+        return first.schema.pickedBytes(blocks) * slice.passing(blocks, first.schema, first.atom);
+    }
+
+    private boolean nextLeaf() {
+        while (depth < 0 && !path.isEmpty()) {
+            SiftedTiles child = path.peek().nextChild(leafBytes);
+            if (child == null) {
+                path.pop().close();
+            } else {
+                enter(child);
+            }
+        }
+        return depth >= 0;
+    }
+
+    private void enter(SiftedTiles node) {
+        if (!node.isLeaf()) {
+            path.push(node);
+        } else {
+            leaf = node;
+            depth = 0;
+            loops.get(0).open(node.batches());
+        }
     }
 
     private long allowance() {
@@ -70,23 +127,19 @@ final class OutOfCoreJoin {
 
     private final class BatchLoop {
         private final int atom;
-        private final List<TileBlock> blocks;
         private final TileSchema schema;
-        /** By variable, the keys that the outer batches have. */
-        private Map<Integer, KeyFilter> filters = Map.of();
-
+        private BatchFilter filter;
         private int position;
         private UnpackedTiles batch;
         private long bytes;
 
-        BatchLoop(int atom, List<TileBlock> blocks, TileSchema schema) {
+        BatchLoop(int atom, TileSchema schema) {
             this.atom = atom;
-            this.blocks = blocks;
             this.schema = schema;
         }
 
-        void open(Map<Integer, KeyFilter> outer) {
-            filters = outer;
+        void open(BatchFilter outer) {
+            filter = outer;
             position = 0;
         }
 
@@ -94,11 +147,12 @@ final class OutOfCoreJoin {
             batch = null;
             bytes = 0;
             long allowance = allowance();
+            List<TileBlock> blocks = leaf.blocks(atom);
             var gatherer = new RowGatherer(schema.columns());
             while (position < blocks.size() && (gatherer.size() == 0 || bytes < allowance)) {
                 join.yieldToOthers();
                 gatherer.open(blocks.get(position++), atom);
-                applyFilters(gatherer);
+                filter.apply(gatherer, atom);
                 gatherer.take();
                 bytes = schema.pickedBytes(gatherer);
             }
@@ -109,58 +163,15 @@ final class OutOfCoreJoin {
             return batch != null;
         }
 
-        /** A variable's newest filter is the strongest, since its keys have passed the older ones. */
-        Map<Integer, KeyFilter> filtersWithin() {
-            Map<Integer, KeyFilter> within = new HashMap<>(filters);
-            List<BatchLoop> inner = loops.subList(depth, loops.size());
-            for (Atom.Key key : join.query().atom(atom).keys()) {
-                long holders = join.query().holders(key.variable());
-                if (inner.stream().anyMatch(loop -> (holders >>> loop.atom & 1) != 0)) {
-                    within.put(
-                            key.variable(),
-                            KeyFilter.of(batch.rows(ParallelLoop.UNCANCELLABLE).words(key.column())));
-                }
+        BatchFilter filterWithin() {
+            long inner = JoinQuery.setOf(loops.stream().skip(depth).mapToInt(loop -> loop.atom));
+            BatchFilter within = filter;
+            for (Atom.Key key : filter.keysShared(atom, inner)) {
+                within = within.with(
+                        key.variable(),
+                        KeyFilter.of(batch.rows(ParallelLoop.UNCANCELLABLE).words(key.column())));
             }
             return within;
-        }
-
-        private void applyFilters(RowGatherer gatherer) {
-            if (depth == 0 && join.order().partitioner().outOfCore()) {
-                keepParts(gatherer);
-            }
-            for (Atom.Key key : join.query().atom(atom).keys()) {
-                KeyFilter filter = filters.get(key.variable());
-                if (filter != null) {
-                    long[] keys = gatherer.words(key.column());
-                    filter.judge(keys, gatherer.picked());
-                    gatherer.keepZeros(keys);
-                }
-            }
-        }
-
-        /** Rows go by their first key, so that the next atom is thinned as much; or by all their words. */
-        private void keepParts(RowGatherer gatherer) {
-            SlicePartitioner partitioner = join.order().partitioner();
-            List<Integer> binds = ((JoinOrder.Scan) join.order().steps().get(0)).binds();
-            boolean keyed = !binds.isEmpty();
-            long[] digests = keyed && partitioner.heavy().isEmpty() ? null : digests(gatherer);
-            long[] keys = keyed ? gatherer.words(join.query().atom(atom).column(binds.get(0))) : digests;
-            for (int i = 0; i < gatherer.picked(); i++) {
-                boolean byKey = digests == null || keyed && !partitioner.isHeavy(keys[i]);
-                keys[i] = parts.excludes(WordHash.index(byKey ? keys[i] : digests[i]));
-            }
-            gatherer.keepZeros(keys);
-        }
-
-        private long[] digests(RowGatherer gatherer) {
-            long[] digests = new long[gatherer.picked()];
-            for (int column : join.query().atom(atom).columns()) {
-                long[] words = gatherer.words(column);
-                for (int i = 0; i < digests.length; i++) {
-                    digests[i] = WordHash.index(digests[i]) + words[i];
-                }
-            }
-            return digests;
         }
     }
 }

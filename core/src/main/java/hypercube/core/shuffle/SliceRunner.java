@@ -76,6 +76,9 @@ public final class SliceRunner implements AutoCloseable {
         join.release();
         buffer.memory().release(reserved);
         reserved = 0;
+        if (outOfCore != null) {
+            outOfCore.close();
+        }
     }
 
     private static Map<List<Integer>, UnpackedTiles> sharedTiles(TileBuffer buffer, Slice slice, LocalJoin join)

@@ -1,5 +1,6 @@
 package hypercube.core.shuffle;
 
+import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.TileBlockHeader;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -40,7 +41,12 @@ final class SpillFile implements AutoCloseable {
         }
     }
 
-    ByteBuffer readBlock(long position, int blockLength) {
+    /** A block that has been appended. It does not hold on to the bytes that it came in. */
+    TileBlock block(TileBlockHeader header, long position) {
+        return new TileBlock(header, () -> readBlock(position, header.length()));
+    }
+
+    private ByteBuffer readBlock(long position, int blockLength) {
         byte[] bytes = new byte[blockLength];
         try {
             RandomAccessFile reader = idleReaders.poll();

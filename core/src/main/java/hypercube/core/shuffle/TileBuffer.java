@@ -53,7 +53,7 @@ public final class TileBuffer implements AutoCloseable {
             memory.release((UNPACKING_FACTOR - 1) * manifest.bytes());
             packedBytes = manifest.bytes();
         }
-        this.spillFile = fits ? null : new SpillFile(scratchFile.get());
+        this.spillFile = fits ? null : newSpillFile();
     }
 
     public FetchManifest manifest() {
@@ -79,7 +79,7 @@ public final class TileBuffer implements AutoCloseable {
             blocks.add(
                     spillFile == null
                             ? new TileBlock(header, () -> ByteBuffer.wrap(bytes).position(at))
-                            : blockOnDisk(header, start + at));
+                            : spillFile.block(header, start + at));
             next += header.length();
         }
         return blocks;
@@ -146,7 +146,7 @@ public final class TileBuffer implements AutoCloseable {
         if (spillFile != null) {
             return false;
         }
-        spillFile = new SpillFile(scratchFile.get());
+        spillFile = newSpillFile();
         tiles.values().forEach(blocks -> blocks.replaceAll(this::spilled));
         releasePacked();
         return true;
@@ -159,6 +159,10 @@ public final class TileBuffer implements AutoCloseable {
         if (spillFile != null) {
             spillFile.close();
         }
+    }
+
+    SpillFile newSpillFile() {
+        return new SpillFile(scratchFile.get());
     }
 
     MemoryBudget memory() {
@@ -239,15 +243,10 @@ public final class TileBuffer implements AutoCloseable {
     private TileBlock spilled(TileBlock block) {
         byte[] bytes = new byte[block.header().length()];
         block.bytes().get().get(bytes);
-        return blockOnDisk(block.header(), spillFile.append(bytes));
+        return spillFile.block(block.header(), spillFile.append(bytes));
     }
 
     private static boolean isSmall(TileBlock block) {
         return block.header().length() < SMALL_BYTES && block.header().rows() < SMALL_ROWS;
-    }
-
-    /** Apart from {@link #receive}, so that the block does not hold on to the bytes that it came in. */
-    private TileBlock blockOnDisk(TileBlockHeader header, long position) {
-        return new TileBlock(header, () -> spillFile.readBlock(position, header.length()));
     }
 }

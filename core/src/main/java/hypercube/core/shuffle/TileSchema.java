@@ -44,6 +44,22 @@ public record TileSchema(long atoms, int[] columns, long indexBytes, long ownInd
         return new TileBlockWriter().write(blocks.get(0).header().tile(), rows, columns, all, masks, 0, all.length);
     }
 
+    /** One block with rows that were picked for an atom. */
+    byte[] pack(ColumnarRows rows, int atom) {
+        long[] masks = LongStream.generate(() -> 1L << atom).limit(rows.size()).toArray();
+        int[] all = IntStream.range(0, rows.size()).toArray();
+        return new TileBlockWriter().write(0, rows, columns, all, masks, 0, all.length);
+    }
+
+    /** What all the rows of the blocks would take if they were picked. */
+    long pickedBytes(List<TileBlock> blocks) {
+        long rowBytes = Long.BYTES * columns.length + ownIndexBytes;
+        return blocks.stream()
+                .mapToLong(block ->
+                        block.header().rows() * rowBytes + 2L * block.header().heapBytes())
+                .sum();
+    }
+
     /** The memory that rows take once they are picked and indexed for this atom alone. */
     long pickedBytes(RowGatherer gatherer) {
         return gatherer.size() * (Long.BYTES * columns.length + ownIndexBytes) + 2 * gatherer.heapBytes();

@@ -20,11 +20,20 @@ public final class KeyFilter implements Serializable {
     }
 
     public static KeyFilter of(long[] keys) {
-        var filter = new KeyFilter(List.of(), 1 + keys.length / 4);
-        for (long key : keys) {
-            filter.add(fingerprint(key));
-        }
+        var filter = empty(keys.length, Long.MAX_VALUE);
+        filter.addAll(keys, keys.length);
         return filter;
+    }
+
+    /** A filter for about so many keys. If that would take too many bytes, it lets more of the others through. */
+    public static KeyFilter empty(double keys, long mostBytes) {
+        return new KeyFilter(List.of(), 1 + (int) Math.min(Math.min(keys / 4, 1 << 30), mostBytes / Long.BYTES));
+    }
+
+    public void addAll(long[] keys, int count) {
+        for (int i = 0; i < count; i++) {
+            add(fingerprint(keys[i]));
+        }
     }
 
     /** Four keys to a word are enough for a large set. A small one gets more, since every false match is a row shipped. */

@@ -26,7 +26,8 @@ public final class Executor implements LocalJoin.Host, MemoryBudget {
     private final LocalJoin join;
     private final Map<Long, Long> answer = new HashMap<>();
     private long reservedBytes;
-    private boolean spilled;
+    private int files;
+    private long pulses;
 
     public Executor(
             Problem problem, GridPlan plan, Splits.Mapped mapped, long memoryBytes, int batchRows, Path scratch) {
@@ -59,7 +60,12 @@ public final class Executor implements LocalJoin.Host, MemoryBudget {
     }
 
     public boolean spilled() {
-        return spilled;
+        return files > 0;
+    }
+
+    /** How often the join offered to yield, as it does for each block that it reads out of core. */
+    public long pulses() {
+        return pulses;
     }
 
     public long reservedBytes() {
@@ -73,7 +79,9 @@ public final class Executor implements LocalJoin.Host, MemoryBudget {
     }
 
     @Override
-    public void yieldToOthers() {}
+    public void yieldToOthers() {
+        pulses++;
+    }
 
     @Override
     public void stopIfCancelled() {}
@@ -109,8 +117,7 @@ public final class Executor implements LocalJoin.Host, MemoryBudget {
     }
 
     private Path spill() {
-        spilled = true;
-        return scratch;
+        return scratch.resolveSibling(scratch.getFileName() + "-" + files++);
     }
 
     private static Problem.Tuple tuple(AtomCursor[] cursors) {
