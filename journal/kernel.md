@@ -45,3 +45,4 @@ collections. Now a join is admitted only when its cells fit beside the others', 
 ## Since
 
 The loops now work on batches, their order is searched for, and sums are added up inside the join: see [batches.md](batches.md).
+For blocks with many lookups, and for counts of long rings, see [no-cliffs.md](no-cliffs.md).

@@ -60,5 +60,5 @@ shipped 18,700 million rows, where by its own figures a folded grid ships about 
 
 ## What is left
 
-Streaming is still quadratic in the rows, at about 6 ns each. A filter knows keys and not bounds; the least time for each key would halve
+Streaming was quadratic in the rows, at about 6 ns each, until [batches were sifted for in a tree](no-cliffs.md#cells-that-outgrow-memory). A filter knows keys and not bounds; the least time for each key would halve
 the survivors of every hop of a ring in time order. Nothing filters the outer batches by the inner ones.
