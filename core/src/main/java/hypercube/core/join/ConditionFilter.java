@@ -19,6 +19,7 @@ final class ConditionFilter implements TupleFilter {
     private static final int PROBATION_FILLS = 4;
     private static final int MOST_LOOKUPS_PER_HIT = 8;
 
+    private final int condition;
     private final long atoms;
     private final TupleBatchView tuples;
     private final AtomTrie left;
@@ -32,8 +33,9 @@ final class ConditionFilter implements TupleFilter {
     private long lookups;
     private long hits;
 
-    ConditionFilter(long atoms, AtomTrie[] tries, TupleBatchView tuples, BooleanSupplier test) {
+    ConditionFilter(int condition, long atoms, AtomTrie[] tries, TupleBatchView tuples, BooleanSupplier test) {
         this.tuples = tuples;
+        this.condition = condition;
         this.atoms = atoms;
         this.left = tries[Long.numberOfTrailingZeros(atoms)];
         this.right = tries[Long.numberOfTrailingZeros(Long.highestOneBit(atoms))];
@@ -43,7 +45,7 @@ final class ConditionFilter implements TupleFilter {
 
     @Override
     public void apply(TupleBatch batch) {
-        if ((batch.confirmed & atoms) != 0) {
+        if (batch.confirmed.get(condition)) {
             return;
         }
         int rows = Math.min(MAX_ENTRIES, Math.max(left.index.rows.length, right.index.rows.length));

@@ -1,5 +1,6 @@
 package hypercube.core.join;
 
+import hypercube.core.query.AtomColumn;
 import hypercube.core.query.InequalityBound;
 import hypercube.core.query.JoinQuery;
 import hypercube.core.query.Measure;
@@ -7,9 +8,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** The loops of an order, each with its batch and with the checks that can be made there. */
@@ -141,7 +144,7 @@ final class LoopNest {
 
     private TupleFilter test(int condition, TupleBatchView tuples) {
         return new ConditionFilter(
-                query.conditions().get(condition).atoms(), tries, tuples, errors.lenient(condition, tuples));
+                condition, query.conditions().get(condition).atoms(), tries, tuples, errors.lenient(condition, tuples));
     }
 
     /** Tuples are merged between two loops if an atom has been spent, and a variable has yet to be bound. */
@@ -149,9 +152,6 @@ final class LoopNest {
         long needed = JoinOrder.atomsOf(after)
                 | JoinQuery.setOf(IntStream.range(0, query.size())
                         .filter(atom -> query.atom(atom).listed()));
-        for (JoinQuery.Condition condition : query.conditions()) {
-            needed |= (condition.atoms() & ~scanned) == 0 ? 0 : condition.atoms();
-        }
         long touched = JoinOrder.atomsOf(before);
         long newlySpent = touched & ~needed & ~spent;
         if (newlySpent == 0 || levels.size() < 2 || Arrays.stream(values).allMatch(Objects::nonNull)) {
@@ -165,13 +165,19 @@ final class LoopNest {
                 .toList();
         TupleBatch outer = innermost().batch;
         var tuples = new TupleBatchView(query, tries, outer);
-        List<TupleFilter> tests = IntStream.range(0, query.conditions().size())
-                .filter(index ->
-                        !tested.get(index) && (query.conditions().get(index).atoms() & spent) != 0)
-                .mapToObj(index -> test(index, tuples))
-                .toList();
-        var frontier = new MergeLoop.Frontier(
-                ((JoinOrder.Scan) before.get(0)).atom(), touched, spent, newlySpent, owed, tests);
+        var due = new BitSet();
+        Set<AtomColumn> read = new LinkedHashSet<>();
+        for (int index = tested.nextClearBit(0); index < query.conditions().size(); index = tested.nextClearBit(index + 1)) {
+            JoinQuery.Condition condition = query.conditions().get(index);
+            if ((condition.atoms() & ~scanned) == 0) {
+                due.set(index, (condition.atoms() & spent) != 0);
+            } else {
+                condition.columns().stream().filter(column -> JoinQuery.has(spent, column.atom())).forEach(read::add);
+            }
+        }
+        List<TupleFilter> tests = due.stream().mapToObj(index -> test(index, tuples)).toList();
+        int first = ((JoinOrder.Scan) before.get(0)).atom();
+        var frontier = new MergeLoop.Frontier(first, touched, spent, newlySpent, owed, List.copyOf(read), due, tests);
         TupleBatch batch = outer.inner(capacity);
         levels.add(new Level(new MergeLoop(root, outer, batch, tries, frontier, errors), batch, List.of()));
     }

@@ -1,8 +1,11 @@
 package hypercube.core.join;
 
+import hypercube.core.query.AtomColumn;
 import hypercube.core.query.JoinQuery;
+import hypercube.core.tile.WordColumn;
 import hypercube.core.tile.WordHash;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -26,13 +29,15 @@ final class MergeLoop implements JoinLoop {
      *
      * @param first the one that the outermost loop scans
      * @param touched those whose range has been narrowed
-     * @param spent those among them that no later step, condition or output reads
+     * @param spent those among them that neither a later step nor the output reads
      * @param newlySpent those that no earlier merge has counted
      * @param values the variables that are still to be looked up
-     * @param tests the conditions on spent atoms that would otherwise wait for a finished tuple
+     * @param read what later conditions read of spent atoms, such as a key that its hash must be confirmed by
+     * @param due the other conditions on spent atoms, which would have waited for a finished tuple
+     * @param tests of those conditions
      */
     record Frontier(
-            int first, long touched, long spent, long newlySpent, List<TupleValue> values, List<TupleFilter> tests) {}
+            int first, long touched, long spent, long newlySpent, List<TupleValue> values, List<AtomColumn> read, BitSet due, List<TupleFilter> tests) {}
 
     private final TupleBatch root;
     private final TupleBatch outer;
@@ -46,6 +51,9 @@ final class MergeLoop implements JoinLoop {
     private final int keyAtoms;
     /** The outer batch's values of the frontier's variables, and then its ranges of the atoms. */
     private final long[][] given;
+
+    /** For each column that is read, which of those has its atom's ranges. */
+    private final int[] readFrom;
 
     private final long[] counts;
     /** The same columns for the first tuple of each group, and a last one with the counts. */
@@ -81,6 +89,9 @@ final class MergeLoop implements JoinLoop {
         System.arraycopy(spent, 0, atoms, keyAtoms, spent.length);
         this.given = new long[frontier.values.size() + atoms.length][];
         Arrays.setAll(given, column -> column < frontier.values.size() ? new long[outer.capacity] : null);
+        this.readFrom = frontier.read.stream()
+                .mapToInt(column -> frontier.values.size() + keyAtoms + Arrays.binarySearch(spent, column.atom()))
+                .toArray();
         this.counts = batch.ownCounts();
     }
 
@@ -182,13 +193,16 @@ final class MergeLoop implements JoinLoop {
         for (int key = 0; key < keys; key++) {
             hash = WordHash.index(hash + given[key][tuple]);
         }
+        for (int column = 0; column < readFrom.length; column++) {
+            hash = WordHash.index(hash + read(column).digest(row(column, given[readFrom[column]][tuple])));
+        }
         int at = WordHash.slot(hash, slots.length);
         for (; slots[at] != 0; at = at + 1 == slots.length ? 0 : at + 1) {
             int key = 0;
             while (key < keys && groups[key][slots[at] - 1] == given[key][tuple]) {
                 key++;
             }
-            if (key == keys) {
+            if (key == keys && readsAlike(tuple, slots[at] - 1)) {
                 return slots[at] - 1;
             }
         }
@@ -200,10 +214,30 @@ final class MergeLoop implements JoinLoop {
         return size++;
     }
 
+    private boolean readsAlike(int tuple, int group) {
+        for (int column = 0; column < readFrom.length; column++) {
+            int own = row(column, given[readFrom[column]][tuple]);
+            int theirs = row(column, groups[readFrom[column]][group]);
+            if (own != theirs && !read(column).same(own, theirs)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private WordColumn read(int column) {
+        AtomColumn read = frontier.read.get(column);
+        return tries[read.atom()].index.input.columns()[read.column()];
+    }
+
+    private int row(int column, long range) {
+        return tries[frontier.read.get(column).atom()].index.rows[TrieIndex.from(range)];
+    }
+
     /** These tuples have outlived their outer batches, so they inherit nothing. */
     private void emit() {
         batch.size = Math.min(batch.capacity, size - emitted);
-        batch.confirmed = frontier.spent;
+        batch.confirmed = frontier.due;
         for (AtomTrie trie : tries) {
             if (!JoinQuery.has(frontier.touched, trie.atom)) {
                 Arrays.fill(batch.blank(trie.atom), 0, batch.size, root.ranges(trie.atom)[0]);

@@ -1,5 +1,7 @@
 package hypercube.core.join;
 
+import java.util.BitSet;
+
 /**
  * Partial tuples, each a range of every atom's {@link TrieIndex}: the rows that agree with what is bound so far, or the one
  * row that a scan took. Each extends a tuple of the outer loop's batch, and copies its ranges only when asked for them.
@@ -15,8 +17,8 @@ final class TupleBatch {
     final int[] passed;
 
     int size;
-    /** The atoms on which all its tuples have met every condition, because a merge has tested them. */
-    long confirmed;
+    /** The conditions that a merge has tested on all its tuples. The set is shared, and never changed. */
+    BitSet confirmed = new BitSet();
 
     private final TupleBatch outer;
     private final long[][] ranges;

@@ -20,7 +20,12 @@ public record JoinQuery(
      *
      * @param late whether the bounds say nearly all of it, so that it need only confirm finished tuples
      */
-    public record Condition(long atoms, boolean late) implements Serializable {}
+    public record Condition(long atoms, List<AtomColumn> columns, boolean late) implements Serializable {
+        /** @param columns all that it reads */
+        public static Condition on(List<AtomColumn> columns, boolean late) {
+            return new Condition(setOf(columns.stream().mapToInt(AtomColumn::atom)), List.copyOf(columns), late);
+        }
+    }
 
     public Atom atom(int index) {
         return atoms.get(index);

@@ -76,7 +76,7 @@ public final class WordColumn implements Serializable {
         return digest;
     }
 
-    boolean same(int row, int other) {
+    public boolean same(int row, int other) {
         if (isNull(row) != isNull(other)) {
             return false;
         }

@@ -164,7 +164,7 @@ public final class CellBuilder {
                         .toList(),
                 checks.stream()
                         .map(check ->
-                                new JoinQuery.Condition(1L << check.left.atom() | 1L << check.right.atom(), check.late))
+                                JoinQuery.Condition.on(List.of(check.left, check.right), check.late))
                         .toList(),
                 bounds);
     }

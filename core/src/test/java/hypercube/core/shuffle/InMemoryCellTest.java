@@ -88,7 +88,7 @@ class InMemoryCellTest {
             ring(cell, 12, () -> cell.atom(false, from, to));
             var work = cell.run();
             assertEquals((long) Math.pow(accounts, 12), work.answer().tuples());
-            assertAtMost(12L * from.length * from.length * accounts, work.partialTuples());
+            assertAtMost(4L * 12 * from.length * accounts, work.partialTuples());
         }
     }
 

@@ -39,7 +39,7 @@ final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribu
     derive(bounds)
 
     val used = (output ++ conditions.flatMap(_.references)).distinctBy(_.exprId)
-    val fields = used.map(field => new AtomColumn(atomOf(field.exprId), column(atomOf(field.exprId), field)))
+    val fields = used.map(atomColumn)
     def reference(field: Attribute) =
       BoundReference(used.indexWhere(_.exprId == field.exprId), field.dataType, nullable = true)
     def bind(expression: Expression) = expression.transformUp { case field: Attribute => reference(field) }
@@ -97,8 +97,8 @@ final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribu
   }
 
   /** Hashes and a comparison's bounds leave little for their own conditions to reject, so those wait for a finished tuple. */
-  private def schedule(condition: Expression): JoinQuery.Condition = new JoinQuery.Condition(
-    atomsOf(condition).map(1L << _).sum,
+  private def schedule(condition: Expression): JoinQuery.Condition = JoinQuery.Condition.on(
+    copied(condition.references.toSeq.map(atomColumn)),
     boundsOf.get(condition).forall(_.nonEmpty && !condition.isInstanceOf[Or]))
 
   /** Those whose sides a scan can compute and ship as columns, whatever the conditions that guard them. */
@@ -133,6 +133,8 @@ final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribu
   private def source(atom: Int): SourceBuilder = sources(sourceOf(atom))
 
   private def column(atom: Int, value: Expression): Int = source(atom).column(atom, inputs(atom).overBase(value))
+
+  private def atomColumn(field: Attribute) = new AtomColumn(atomOf(field.exprId), column(atomOf(field.exprId), field))
 
   private def atomsOf(expression: Expression): Set[Int] = expression.references.map(field => atomOf(field.exprId)).toSet
 
