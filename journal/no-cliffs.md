@@ -52,10 +52,10 @@ We did not build a tree decomposition, whose intermediate results have no bound.
 | Of 4 | 420,317 | 59 ms | 54 ms |
 | Of 6 | 27 million | 2,077 ms | 267 ms |
 | Of 8 | 1,784 million | Stopped after 15 s | 521 ms |
-| Of 6, with keys that are hashes | 27 million | 5,494 ms | HASH6 |
-| Of 8, with keys that are hashes | 1,784 million | Stopped after 15 s | HASH8 |
+| Of 6, with keys that are hashes | 27 million | 5,494 ms | 811 ms |
+| Of 8, with keys that are hashes | 1,784 million | Stopped after 15 s | 1,577 ms |
 
-HASHNOTE
+A key that is a hash is confirmed by a condition on the next hop. At first that kept the whole row in what tells tuples apart, and the ring of 6 took as long as before. Now only the columns that later conditions read do.
 
 ## Cells that outgrow memory
 
