@@ -36,3 +36,9 @@ SELECT count(*), sum(d) FROM paid JOIN thrice ON paid.k = thrice.k + 1 AND paid.
 -- Floating sums and averages see every tuple.
 SELECT sum(f), avg(n), sum(n) FROM paid JOIN thrice USING (k) WHERE k = 2;
 --> 4.5 | 1.5 | 9
+
+-- Long rings are counted without being listed, also where their keys are strings.
+WITH e AS (SELECT concat('a', id DIV 8) AS s, concat('a', id % 8) AS d FROM range(64))
+SELECT count(*) FROM e a JOIN e b ON b.s = a.d JOIN e c ON c.s = b.d JOIN e f ON f.s = c.d JOIN e g ON g.s = f.d
+JOIN e h ON h.s = g.d AND h.d = a.s;
+--> 262144

@@ -167,15 +167,20 @@ final class LoopNest {
         var tuples = new TupleBatchView(query, tries, outer);
         var due = new BitSet();
         Set<AtomColumn> read = new LinkedHashSet<>();
-        for (int index = tested.nextClearBit(0); index < query.conditions().size(); index = tested.nextClearBit(index + 1)) {
+        for (int index = tested.nextClearBit(0);
+                index < query.conditions().size();
+                index = tested.nextClearBit(index + 1)) {
             JoinQuery.Condition condition = query.conditions().get(index);
             if ((condition.atoms() & ~scanned) == 0) {
                 due.set(index, (condition.atoms() & spent) != 0);
             } else {
-                condition.columns().stream().filter(column -> JoinQuery.has(spent, column.atom())).forEach(read::add);
+                condition.columns().stream()
+                        .filter(column -> JoinQuery.has(spent, column.atom()))
+                        .forEach(read::add);
             }
         }
-        List<TupleFilter> tests = due.stream().mapToObj(index -> test(index, tuples)).toList();
+        List<TupleFilter> tests =
+                due.stream().mapToObj(index -> test(index, tuples)).toList();
         int first = ((JoinOrder.Scan) before.get(0)).atom();
         var frontier = new MergeLoop.Frontier(first, touched, spent, newlySpent, owed, List.copyOf(read), due, tests);
         TupleBatch batch = outer.inner(capacity);

@@ -37,7 +37,14 @@ final class MergeLoop implements JoinLoop {
      * @param tests of those conditions
      */
     record Frontier(
-            int first, long touched, long spent, long newlySpent, List<TupleValue> values, List<AtomColumn> read, BitSet due, List<TupleFilter> tests) {}
+            int first,
+            long touched,
+            long spent,
+            long newlySpent,
+            List<TupleValue> values,
+            List<AtomColumn> read,
+            BitSet due,
+            List<TupleFilter> tests) {}
 
     private final TupleBatch root;
     private final TupleBatch outer;

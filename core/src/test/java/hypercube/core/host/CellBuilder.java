@@ -163,8 +163,7 @@ public final class CellBuilder {
                         .mapToObj(index -> "v" + index)
                         .toList(),
                 checks.stream()
-                        .map(check ->
-                                JoinQuery.Condition.on(List.of(check.left, check.right), check.late))
+                        .map(check -> JoinQuery.Condition.on(List.of(check.left, check.right), check.late))
                         .toList(),
                 bounds);
     }

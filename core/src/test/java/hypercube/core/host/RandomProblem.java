@@ -115,7 +115,8 @@ public final class RandomProblem {
         Measure higher = measure(high, column);
         bounds.add(new InequalityBound(lower, lower, 1, 0, SLACK)
                 .through(new InequalityBound(lower, higher, factor, offset, SLACK)));
-        conditions.add(JoinQuery.Condition.on(List.of(new AtomColumn(low, column), new AtomColumn(high, column)), random.nextBoolean()));
+        conditions.add(JoinQuery.Condition.on(
+                List.of(new AtomColumn(low, column), new AtomColumn(high, column)), random.nextBoolean()));
         // As in SQL, NaN is the largest number.
         tests.add(tuple -> {
             double most = factor * higher.value(tuple.word(high, column)) + offset;
@@ -131,7 +132,11 @@ public final class RandomProblem {
     private void opaqueCondition() {
         int[] atoms = random.ints(0, shape.size()).distinct().limit(2).toArray();
         IntStream.of(atoms).forEach(atom -> columns.get(atom).add(Row.NOTE));
-        conditions.add(JoinQuery.Condition.on(IntStream.of(atoms).mapToObj(atom -> new AtomColumn(atom, Row.NOTE)).toList(), false));
+        conditions.add(JoinQuery.Condition.on(
+                IntStream.of(atoms)
+                        .mapToObj(atom -> new AtomColumn(atom, Row.NOTE))
+                        .toList(),
+                false));
         tests.add(tuple -> tuple.word(atoms[0], Row.NOTE) != tuple.word(atoms[1], Row.NOTE));
     }
 

@@ -28,8 +28,12 @@ private object OutputProjector {
       index: Int,
       cursors: Array[AtomCursor],
       host: LocalJoin.Host): BooleanSupplier = {
-    val tested = new TupleRow(tuples.fields, cursors)
-    lazy val predicate = GeneratedCode.predicate(tuples.conditions(index))
+    // Numbered by its own fields, a condition has the same code at every hop, and is compiled once.
+    val read = tuples.conditions(index).collect { case field: BoundReference => field.ordinal }.distinct
+    val tested = new TupleRow(read.map(tuples.fields), cursors)
+    lazy val predicate = GeneratedCode.predicate(tuples.conditions(index).transformUp { case field: BoundReference =>
+      field.copy(ordinal = read.indexOf(field.ordinal))
+    })
     () => { host.stopIfCancelled(); predicate.eval(tested) }
   }
 
