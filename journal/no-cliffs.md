@@ -100,3 +100,5 @@ Beyond 64 atoms, Spark does the topmost joins and each of their sides is a block
 - Filters know keys and not bounds. Where keys have many rows, an out-of-core join still grows faster than its rows.
 - A cell that is refused the memory that it was planned with is joined whole for each of its slices, since its slices go by the bits that its indexes need.
 - Rings are merged only from one end. Meeting in the middle would halve the hops.
+- On a dense graph the constant is large. The plain triangle over 6 million transfers takes 1.2 s of CPU in memory, and 24 to 32 s with 140 or 50 MB for four threads, with or without the tree.
+  Each thread has a quarter of the memory and indexes for itself; threads that shared a piece would need far fewer pieces.
