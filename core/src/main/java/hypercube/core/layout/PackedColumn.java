@@ -104,6 +104,10 @@ public final class PackedColumn {
         return words.decode(code(row));
     }
 
+    public boolean hasNulls() {
+        return nulls != null;
+    }
+
     public boolean isNull(int row) {
         return nulls != null && (nulls.word((row >>> 6) * Long.BYTES) >>> row & 1) != 0;
     }

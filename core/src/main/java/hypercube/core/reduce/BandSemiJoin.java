@@ -15,6 +15,9 @@ final class BandSemiJoin {
     /** A row whose search has gone on for longer is kept. */
     private static final int MOST_TRIES = 256;
 
+    /** Trying more pairs than this for each row of a key costs more than two semi-joins, which stop at one partner. */
+    private static final int MOST_PAIRS_PER_ROW = 8;
+
     private final MeasureBand[] bands;
     private final boolean carriesMasks;
     private final FormulaEvaluator evaluator = new FormulaEvaluator();
@@ -42,19 +45,7 @@ final class BandSemiJoin {
 
     /** For each of the target's rows, the bits of its mask that some partner supports. It is valid until the next call. */
     long[] match(CandidateRows target, CandidateRows source, int keyCount) {
-        kept = kept.length < target.count ? new long[target.rows.length] : kept;
-        if (target.masks == null) {
-            Arrays.fill(kept, 0, target.count, -1);
-        } else {
-            System.arraycopy(target.masks, 0, kept, 0, target.count);
-        }
-        if (bands.length > 0) {
-            for (MeasureBand band : bands) {
-                band.load(target, source, keyCount, evaluator, kept);
-            }
-            Arrays.sort(bands, Comparator.comparingDouble(MeasureBand::disorder));
-            impliedBands = window.load(bands, source, keyCount) ? 1 : 0;
-        }
+        load(target, source, keyCount);
         long[] partnerMasks = carriesMasks ? source.masks : null;
         if (partnerMasks != null && suffixMasks.length < source.count) {
             suffixMasks = new long[source.rows.length];
@@ -76,6 +67,69 @@ final class BandSemiJoin {
             }
         }
         return kept;
+    }
+
+    /** Whether it is worth trying {@link #markPairs} for. */
+    boolean hasOnlyBounds() {
+        return bands.length > 0 && !carriesMasks;
+    }
+
+    /**
+     * Does this semi-join and its reverse at once, by listing the pairs and marking both of their rows. At a key with too
+     * many pairs for that it marks all the rows. Returns how many rows such keys have.
+     */
+    int markPairs(CandidateRows target, CandidateRows source, int keyCount) {
+        load(target, source, keyCount);
+        int undecidedRows = 0;
+        for (int key = 0, from = 0, first = 0; key < keyCount; from = target.ends[key], first = source.ends[key++]) {
+            int to = target.ends[key];
+            int last = source.ends[key];
+            if (from < to && first < last && !markPairs(from, to, first, last, target.marks, source.marks)) {
+                Arrays.fill(target.marks, from, to, -1);
+                Arrays.fill(source.marks, first, last, -1);
+                undecidedRows += to - from + last - first;
+            }
+        }
+        return undecidedRows;
+    }
+
+    private void load(CandidateRows target, CandidateRows source, int keyCount) {
+        kept = kept.length < target.count ? new long[target.rows.length] : kept;
+        if (target.masks == null) {
+            Arrays.fill(kept, 0, target.count, -1);
+        } else {
+            System.arraycopy(target.masks, 0, kept, 0, target.count);
+        }
+        if (bands.length > 0) {
+            for (MeasureBand band : bands) {
+                band.load(target, source, keyCount, evaluator, kept);
+            }
+            Arrays.sort(bands, Comparator.comparingDouble(MeasureBand::disorder));
+            impliedBands = window.load(bands, source, keyCount) ? 1 : 0;
+        }
+    }
+
+    /** Gives up, and returns false, as soon as the rows so far have tried more than their share of the pairs. */
+    private boolean markPairs(int from, int to, int first, int last, long[] targetMarks, long[] sourceMarks) {
+        long share = MOST_PAIRS_PER_ROW * (1L + (last - first) / (to - from));
+        long allowed = MOST_TRIES;
+        for (int row = from, start = first; row < to; row++) {
+            if (kept[row] != 0) {
+                int partner = start = window.start(row, first, last, start);
+                long found = 0;
+                for (; partner < last && !window.endsBefore(row, partner); partner++) {
+                    if (meets(row, partner)) {
+                        sourceMarks[partner] = found = -1;
+                    }
+                }
+                targetMarks[row] |= found;
+                allowed += share - (partner - start);
+                if (allowed < 0) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     /** For the target's rows {@code from..to} and the source's {@code first..last}, which have one key. */

@@ -17,6 +17,9 @@ final class CandidateRows {
     /** Null unless the rows have cycle masks, or are to get them. */
     long[] masks;
 
+    /** Between {@link #clearMarks} and {@link #retainMarked}: all bits for a row that has a partner, and else none. */
+    long[] marks = new long[0];
+
     /** Where each key's rows end. */
     final int[] ends = new int[BATCH_KEYS];
 
@@ -78,15 +81,27 @@ final class CandidateRows {
         return taken;
     }
 
-    /** Takes the rows of those keys that are wanted. The keys ascend from batch to batch. */
-    void take(long[] keys, int keyCount, boolean[] isWanted) {
+    /**
+     * Takes the rows of those keys that are wanted. The keys ascend from batch to batch.
+     *
+     * @param envelope the part of each key's rows to take, or null for all
+     */
+    void take(long[] keys, int keyCount, boolean[] isWanted, OrderEnvelope envelope) {
         count = 0;
         for (int key = 0; key < keyCount; key++) {
             groupEnds[key] = 0;
             if (isWanted[key]) {
                 nextGroup = groups.seek(keys[key], nextGroup);
                 if (nextGroup < groups.ordinary() && groups.key(nextGroup) == keys[key]) {
-                    append(groups.start(nextGroup), groupEnds[key] = groups.end(nextGroup));
+                    int from = groups.start(nextGroup);
+                    int to = groupEnds[key] = groups.end(nextGroup);
+                    if (envelope != null) {
+                        from = envelope.start(key, from, to);
+                        to = envelope.end(key, from, to);
+                    }
+                    if (from < to) {
+                        append(from, to);
+                    }
                 }
             }
             ends[key] = count;
@@ -100,11 +115,28 @@ final class CandidateRows {
         }
     }
 
+    /** About how many rows it takes at a key. */
+    double rowsPerKey() {
+        return (live == null ? shard.size() : live.count) / (1.0 + groups.ordinary());
+    }
+
     void takeHeavy(int heavy) {
         count = 0;
         append(groups.start(groups.ordinary() + heavy), groups.end(groups.ordinary() + heavy));
         applyFilter();
         ends[0] = count;
+    }
+
+    void clearMarks() {
+        marks = marks.length < count ? new long[rows.length] : marks;
+        Arrays.fill(marks, 0, count, 0);
+    }
+
+    void retainMarked(int keyCount) {
+        for (int index = 0; masks != null && index < count; index++) {
+            marks[index] &= masks[index];
+        }
+        retain(marks, keyCount);
     }
 
     /** Drops the rows that have no bit left in {@code kept}, and makes that the mask of the others. */

@@ -69,7 +69,9 @@ final class ShardReduction implements ShardRevision.Host {
                 countQuorum(count.quorum(), count.changes());
             } else if (operation instanceof ShardOperation.Revise revise) {
                 counts.setMatchingPairs(
-                        index, new ShardRevision(revise, this).run(layout.spec().shards(), live::put));
+                        index,
+                        new ShardRevision(revise, plan.bounds(), this)
+                                .run(layout.spec().shards(), live::put));
             } else if (operation instanceof ShardOperation.SeedMasks seed) {
                 forgetMasks(seed.component());
                 seed.atoms().forEach(rows -> seedMasks(rows, seed.salt()));
@@ -182,8 +184,8 @@ final class ShardReduction implements ShardRevision.Host {
     }
 
     @Override
-    public BandSemiJoin semiJoin(int target, int source, boolean carriesMasks) {
-        return new BandSemiJoin(plan.bounds(), target, source, table(source).orderColumn(), carriesMasks);
+    public int orderColumn(int atom) {
+        return table(atom).orderColumn();
     }
 
     @Override

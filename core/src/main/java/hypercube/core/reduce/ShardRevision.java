@@ -1,10 +1,13 @@
 package hypercube.core.reduce;
 
+import hypercube.core.query.InequalityBound;
 import hypercube.core.reduce.ShardOperation.Revise;
 import hypercube.core.reduce.ShardOperation.SemiJoin;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /** Runs one revision in one shard, a batch of keys at a time. */
 final class ShardRevision {
@@ -12,12 +15,14 @@ final class ShardRevision {
     interface Host {
         CandidateRows candidates(AtomCopy rows, boolean getsMasks);
 
-        BandSemiJoin semiJoin(int target, int source, boolean carriesMasks);
+        /** What the rows of each key are sorted by, or -1. */
+        int orderColumn(int atom);
 
         void stopIfCancelled();
     }
 
     private final Revise revise;
+    private final List<InequalityBound> bounds;
     private final Host host;
 
     /** By end, and then by alternative. */
@@ -26,14 +31,17 @@ final class ShardRevision {
     /** Null for an end that is no target. */
     private final LiveRows.Builder[][] results;
 
-    /** By semi-join, and then by the target's alternative and the source's. */
-    private final BandSemiJoin[][][] semiJoins;
+    /** Null for a candidate that no earlier end gives one. */
+    private final OrderEnvelope[][] envelopes;
+
+    private final UnionSemiJoin[] semiJoins;
 
     private final long[] keys = new long[CandidateRows.BATCH_KEYS];
     private final boolean[] isWanted = new boolean[CandidateRows.BATCH_KEYS];
     private long matchingPairs;
 
-    ShardRevision(Revise revise, Host host) {
+    ShardRevision(Revise revise, List<InequalityBound> bounds, Host host) {
+        this.bounds = bounds;
         this.revise = revise;
         this.host = host;
         this.candidates = new CandidateRows[revise.ends().size()][];
@@ -53,7 +61,20 @@ final class ShardRevision {
                         .toArray(LiveRows.Builder[]::new);
             }
         }
-        this.semiJoins = revise.semiJoins().stream().map(this::prepare).toArray(BandSemiJoin[][][]::new);
+        this.envelopes = new OrderEnvelope[candidates.length][];
+        Arrays.setAll(
+                envelopes,
+                end -> IntStream.range(0, candidates[end].length)
+                        .mapToObj(index -> envelope(end, index))
+                        .toArray(OrderEnvelope[]::new));
+        this.semiJoins = revise.semiJoins().stream().map(this::prepare).toArray(UnionSemiJoin[]::new);
+        for (int index = 0; index < semiJoins.length; index++) {
+            SemiJoin own = revise.semiJoins().get(index);
+            int reverse = revise.semiJoins().indexOf(new SemiJoin(own.source(), own.target(), false));
+            if (reverse > index) {
+                semiJoins[index].shareWith(semiJoins[reverse]);
+            }
+        }
     }
 
     /** Hands out each target's rows, and returns about how many pairs of the rows that are left share a key. */
@@ -65,7 +86,7 @@ final class ShardRevision {
                 for (; taken <= Math.max(next.target(), next.source()); taken++) {
                     take(taken, keyCount);
                 }
-                apply(semiJoins[index], candidates[next.target()], candidates[next.source()], keyCount);
+                semiJoins[index].apply(keyCount);
             }
             collect(keyCount, 1);
         }
@@ -86,12 +107,34 @@ final class ShardRevision {
         return matchingPairs;
     }
 
-    private BandSemiJoin[][] prepare(SemiJoin semiJoin) {
-        return revise.ends().get(semiJoin.target()).stream()
+    private UnionSemiJoin prepare(SemiJoin semiJoin) {
+        var joins = revise.ends().get(semiJoin.target()).stream()
                 .map(target -> revise.ends().get(semiJoin.source()).stream()
-                        .map(source -> host.semiJoin(target.atom(), source.atom(), semiJoin.carriesMasks()))
+                        .map(source -> new BandSemiJoin(
+                                bounds,
+                                target.atom(),
+                                source.atom(),
+                                host.orderColumn(source.atom()),
+                                semiJoin.carriesMasks()))
                         .toArray(BandSemiJoin[]::new))
                 .toArray(BandSemiJoin[][]::new);
+        return new UnionSemiJoin(candidates[semiJoin.target()], candidates[semiJoin.source()], joins);
+    }
+
+    /** Rows outside it have no partner in that earlier end, so they are neither needed nor the partner of one that is. */
+    private OrderEnvelope envelope(int end, int index) {
+        int atom = revise.ends().get(end).get(index).atom();
+        return IntStream.range(0, end)
+                .mapToObj(source -> OrderEnvelope.of(
+                        bounds,
+                        atom,
+                        candidates[end][index],
+                        host.orderColumn(atom),
+                        revise.ends().get(source),
+                        candidates[source]))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Only at the keys where the end before it still has rows. */
@@ -99,23 +142,10 @@ final class ShardRevision {
         for (int key = 0; key < keyCount; key++) {
             isWanted[key] = rowsAt(candidates[end - 1], key) > 0;
         }
-        for (CandidateRows rows : candidates[end]) {
-            rows.take(keys, keyCount, isWanted);
-        }
-    }
-
-    /** A row keeps the bits of its mask that any of the source's alternatives supports. */
-    private static void apply(BandSemiJoin[][] joins, CandidateRows[] targets, CandidateRows[] sources, int keyCount) {
-        for (int index = 0; index < targets.length; index++) {
-            CandidateRows target = targets[index];
-            long[] kept = joins[index][0].match(target, sources[0], keyCount);
-            for (int source = 1; source < sources.length; source++) {
-                long[] also = joins[index][source].match(target, sources[source], keyCount);
-                for (int row = 0; row < target.count; row++) {
-                    kept[row] |= also[row];
-                }
-            }
-            target.retain(kept, keyCount);
+        for (int index = 0; index < candidates[end].length; index++) {
+            OrderEnvelope envelope = envelopes[end][index];
+            candidates[end][index].take(
+                    keys, keyCount, isWanted, envelope != null && envelope.load(keyCount) ? envelope : null);
         }
     }
 

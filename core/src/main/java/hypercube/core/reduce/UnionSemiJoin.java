@@ -1,0 +1,93 @@
+package hypercube.core.reduce;
+
+import java.util.Arrays;
+
+/** A semi-join between two ends of a link, each of which has one or more alternatives. It works on a batch of keys. */
+final class UnionSemiJoin {
+    private final CandidateRows[] targets;
+    private final CandidateRows[] sources;
+
+    /** By the target's alternative, and then the source's. */
+    private final BandSemiJoin[][] joins;
+
+    /** The semi-join in the other direction, if this one is to do that one's work too. */
+    private UnionSemiJoin reverse;
+
+    /** How many rows the source had when that was done for this one in the present batch, or -1. */
+    private int sourceRowsWhenDone = -1;
+
+    /** The rows whose pairs could be listed, less the others. One busy key must not put an end to the listing. */
+    private long decidedRowsAhead = 1 << 16;
+
+    UnionSemiJoin(CandidateRows[] targets, CandidateRows[] sources, BandSemiJoin[][] joins) {
+        this.targets = targets;
+        this.sources = sources;
+        this.joins = joins;
+    }
+
+    /**
+     * Most of the cost of bounds lies in reading their measures. So where pairs are few, it is cheaper to read them once
+     * and list the pairs, than to search from each side in turn.
+     *
+     * @param later has the same ends the other way round, and runs after this one
+     */
+    void shareWith(UnionSemiJoin later) {
+        reverse = hasOnlyBounds() && later.hasOnlyBounds() ? later : null;
+    }
+
+    void apply(int keyCount) {
+        boolean isDone = rows(sources) == sourceRowsWhenDone;
+        sourceRowsWhenDone = -1;
+        if (reverse != null && decidedRowsAhead >= 0 && applyBoth(keyCount)) {
+            reverse.sourceRowsWhenDone = rows(targets);
+        } else if (!isDone) {
+            search(keyCount);
+        }
+    }
+
+    /** A row keeps the bits of its mask that any of the source's alternatives supports. */
+    private void search(int keyCount) {
+        for (int index = 0; index < targets.length; index++) {
+            CandidateRows target = targets[index];
+            long[] kept = joins[index][0].match(target, sources[0], keyCount);
+            for (int source = 1; source < sources.length; source++) {
+                long[] also = joins[index][source].match(target, sources[source], keyCount);
+                for (int row = 0; row < target.count; row++) {
+                    kept[row] |= also[row];
+                }
+            }
+            target.retain(kept, keyCount);
+        }
+    }
+
+    /** Returns false if some key had too many pairs, and so is left to the searches. */
+    private boolean applyBoth(int keyCount) {
+        Arrays.stream(targets).forEach(CandidateRows::clearMarks);
+        Arrays.stream(sources).forEach(CandidateRows::clearMarks);
+        long undecidedRows = 0;
+        for (int target = 0; target < targets.length; target++) {
+            for (int source = 0; source < sources.length; source++) {
+                // The side that looks for its partners has most of the work.
+                undecidedRows += targets[target].count <= sources[source].count
+                        ? joins[target][source].markPairs(targets[target], sources[source], keyCount)
+                        : reverse.joins[source][target].markPairs(sources[source], targets[target], keyCount);
+            }
+        }
+        decidedRowsAhead += rows(targets) + rows(sources) - 2 * undecidedRows;
+        Arrays.stream(targets).forEach(rows -> rows.retainMarked(keyCount));
+        Arrays.stream(sources).forEach(rows -> rows.retainMarked(keyCount));
+        return undecidedRows == 0;
+    }
+
+    private boolean hasOnlyBounds() {
+        return Arrays.stream(joins).flatMap(Arrays::stream).allMatch(BandSemiJoin::hasOnlyBounds);
+    }
+
+    private static int rows(CandidateRows[] end) {
+        int count = 0;
+        for (CandidateRows rows : end) {
+            count += rows.count;
+        }
+        return count;
+    }
+}
