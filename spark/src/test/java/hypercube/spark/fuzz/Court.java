@@ -87,8 +87,17 @@ record Court(Engines engines) {
         if (outcome.keptEstimate()) return agreed;
         if (outcome.accuracy() > 1) return Failed.missedEstimate(outcome);
         if (engines.isCluster() && outcome.report().estimate().rows() <= withFullReserve(outcome)) return agreed;
-        if (outcome.stayingBlocks() > 0) return agreed.with(Excuse.COPIED_FEWER.words);
+        if (isCeiling(outcome)) return agreed.with(Excuse.BELOW_A_CEILING.words);
         return check.mayStopEarly(outcome) ? agreed.with(Excuse.STOPPED_EARLY.words) : Failed.missedEstimate(outcome);
+    }
+
+    /**
+     * A copied input is estimated before its filters. So is a single cell's, in which Spark's own joins may leave a scan
+     * unread.
+     */
+    private static boolean isCeiling(Outcome outcome) {
+        return outcome.stayingBlocks() > 0
+                || outcome.singleCells() > 0 && !outcome.fallbacks().isEmpty();
     }
 
     /** If one executor may hold all of a block's rows, 1.5 times the estimate must cover shuffling each of them twice. */

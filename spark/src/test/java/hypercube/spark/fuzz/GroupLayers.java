@@ -77,8 +77,12 @@ final class GroupLayers {
     }
 
     /** The accounts that have enough payments in one day, or within a sliding window. */
-    static Syntax burst(HopGrammar hops, Syntax below) {
+    static Syntax burst(HopGrammar hops, Syntax payments) {
         var dice = hops.dice();
+        // These change how many rows an account has.
+        var recounting =
+                dice.pick(Layer.GROUP_BY_ACCOUNT, Layer.JOIN_TO_OWN_GROUPS, Layer.INNER_LOOKUP, Layer.UNION_OF_TABLES);
+        var below = dice.chance(0.4) ? recounting.over(hops, payments) : payments;
         var account = hops.account("t." + hops.end());
         var keys = dice.chance(0.3)
                 ? account

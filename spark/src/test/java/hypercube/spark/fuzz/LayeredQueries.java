@@ -77,7 +77,7 @@ final class LayeredQueries {
             case PATH_OVER_OWN_HOPS -> path(dice.pick(2, 2, 3), place -> hops.layered(dice.pick(0, 1, 1, 2)));
             case DISTINCT_TRACE -> trace(false);
             case GROUPED_TRACE -> trace(true);
-            case BURST -> GroupLayers.burst(hops, hops.layered(dice.pick(0, 1, 1, 2)));
+            case BURST -> GroupLayers.burst(hops, hops.layered(dice.pick(0, 0, 1, 2)));
             case NO_JOIN ->
                 Syntax.of(
                         "SELECT * FROM $ t WHERE $",
