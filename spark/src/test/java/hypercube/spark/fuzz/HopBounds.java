@@ -55,7 +55,7 @@ final class HopBounds {
                         "(h.amount ≥ p.net) IS NOT TRUE",
                         "floor(h.amount) ≤ ceil(p.net) AND round(h.amount) ≥ p.net - GAP",
                         "h.amount / nullif(p.net, 0) BETWEEN 0.74321 AND 1.00432",
-                        "p.net > 0 AND abs((h.amount - p.net) / nullif(p.net, 0)) ≤ 0.24321",
+                        "p.net > h.tag AND abs((h.amount - p.net) / nullif(p.net, 0)) ≤ 0.24321",
                         "h.amount = p.net");
         return spell(hops, template.replace("GAP", hops.amountGap()), hop, before);
     }

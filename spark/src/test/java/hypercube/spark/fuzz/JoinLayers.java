@@ -130,8 +130,13 @@ final class JoinLayers {
                 () -> where(below, Syntax.of("t.amount * 3 > (SELECT max(u.amount) FROM $ u)", hops.beside())),
                 () -> where(below, Syntax.of("(SELECT count(*) $) $ 2", ofAccount, hops.comparison())),
                 () -> where(below, Syntax.of("t.amount * 2 >= (SELECT max(u.amount) $)", ofAccount)),
-                () -> Syntax.of(
-                        "SELECT $ FROM $ t", hops.columns("tag", Syntax.of("(SELECT count(*) $)", ofAccount)), below));
+                // Spark's optimiser fails on such a column above a union.
+                () -> below.spark().contains("UNION")
+                        ? scalarSubquery(hops, below)
+                        : Syntax.of(
+                                "SELECT $ FROM $ t",
+                                hops.columns("tag", Syntax.of("(SELECT count(*) $)", ofAccount)),
+                                below));
     }
 
     private static String sameStrictly(HopGrammar hops) {
