@@ -36,7 +36,7 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
   /** @param whole the plan that Spark has asked for, of which `root` is a part */
   private def reduced(root: LogicalPlan, whole: LogicalPlan): Option[LogicalPlan] = root match {
     case _: Tail => None
-    case _: Command | _: WriteFiles =>
+    case _ if PlanReducedQueries.consumesRows(root) =>
       Option
         .when(root.children.size == 1 && RecogniseMultiJoins.appliesTo(root))(root.children.head)
         .flatMap(reduced(_, whole))
@@ -84,9 +84,12 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
 
 private object PlanReducedQueries {
 
-  /** What a command writes, or else the plan itself. */
-  def queryOf(root: LogicalPlan): LogicalPlan = root match {
-    case _: Command | _: WriteFiles => queryOf(root.children.head)
-    case query => query
+  /** The rows that a command writes or that become objects, or else the plan itself. */
+  def queryOf(root: LogicalPlan): LogicalPlan = if (consumesRows(root)) queryOf(root.children.head) else root
+
+  /** Such a step stays outside the reduced query, whose rows may have to be stored. */
+  private def consumesRows(step: LogicalPlan): Boolean = step match {
+    case _: Command | _: WriteFiles => true
+    case _ => step.children.nonEmpty && !PlanInternals.holdsNoJvmObjects(step)
   }
 }

@@ -150,6 +150,18 @@ class ReducedQueriesTest {
         assertEquals(1, outcome.assertAnswer(Outcome.pairwise(spark, sql)).singleCells());
     }
 
+    /** A key that may overflow has the reduced query's rows stored, which objects cannot be. */
+    @Test
+    void aQueryStaysReducedWhenItsRowsBecomeObjects() {
+        var sql = "SELECT a.id FROM " + HOPS + " AND (a.id + 1) % 2 = b.id % 2";
+        var spark = batch(LocalSpark.session(), sql);
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            assertTrue(spark.sql(sql).javaRDD().count() > 0);
+            String text = watch.report().estimate().text();
+            assertTrue(text.contains("over the layout leave") && !text.contains("unreduced"), text);
+        }
+    }
+
     /** Gives the session a table of its own, and has it expect the queries. */
     private static SparkSession batch(SparkSession spark, String... queries) {
         var rows = spark.sql("""
