@@ -153,13 +153,27 @@ class ReducedQueriesTest {
     /** A key that may overflow has the reduced query's rows stored, which objects cannot be. */
     @Test
     void aQueryStaysReducedWhenItsRowsBecomeObjects() {
-        var sql = "SELECT a.id FROM " + HOPS + " AND (a.id + 1) % 2 = b.id % 2";
+        var sql = "SELECT a.id FROM " + HOPS + " AND (a.id + 1) % 3 = b.id % 3";
         var spark = batch(LocalSpark.session(), sql);
         try (var watch = Hypercube.watch(spark, estimate -> {})) {
             assertTrue(spark.sql(sql).javaRDD().count() > 0);
             String text = watch.report().estimate().text();
             assertTrue(text.contains("over the layout leave") && !text.contains("unreduced"), text);
         }
+    }
+
+    /** Spark joins the first block's output back to the small table, and that block has no survivors of its own. */
+    @Test
+    void aSingleCellCountsTheSmallTablesThatItReadsWhole() {
+        var sql = "SELECT w.id, n FROM w, LATERAL (SELECT count(*) n FROM " + HOPS + " WHERE a.src = w.id)";
+        var spark = batch(LocalSpark.session(), COUNT);
+        Snapshots.hold(spark.range(5).toDF(), 1).createOrReplaceTempView("w");
+        reduced(spark, COUNT);
+        var outcome = reduced(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        String text = outcome.report().estimate().text();
+        assertEquals(2, outcome.singleCells(), text);
+        assertTrue(outcome.report().blocks().stream().allMatch(block -> block.rows() > 0), text);
+        assertEquals(1, outcome.accuracy(), text);
     }
 
     /** Gives the session a table of its own, and has it expect the queries. */

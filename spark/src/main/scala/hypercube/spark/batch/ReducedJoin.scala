@@ -6,7 +6,7 @@ import hypercube.core.report.JoinEstimate
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.ColumnPacker
 import hypercube.spark.driver._
-import hypercube.spark.executor.SingleCellJoin
+import hypercube.spark.executor.{CellAccount, SingleCellJoin}
 import hypercube.spark.recognise.{GroupedOutput, JoinSource, MultiJoin}
 import hypercube.spark.scope.QueryScope
 import org.apache.spark.rdd.RDD
@@ -50,15 +50,17 @@ private final class GridBlock(written: MultiJoin, inputs: Seq[JoinSource], direc
 /**
  * A block that one task joins, so that its output is one partition.
  *
- * @param ledgerId what its scans charge their rows to
+ * @param account what its scans charge their rows to
  * @param fetched by atom, the survivors of those scans
+ * @param unreduced by atom, the rows of the small tables that it reads whole
  */
 private[spark] final class SingleCellBlock private[batch] (
     written: MultiJoin,
     inputs: Seq[JoinSource],
     survivors: Survivors,
-    ledgerId: Int,
-    fetched: Seq[Seq[ReductionResult.Survivors]])
+    account: CellAccount,
+    fetched: Seq[Seq[ReductionResult.Survivors]],
+    unreduced: Seq[Long])
     extends ReducedJoin(written, inputs) {
   private val runtime = survivors.runtime
   private val mayBeLost = !runtime.context.isLocal
@@ -66,10 +68,11 @@ private[spark] final class SingleCellBlock private[batch] (
   override def dryRun(session: SparkSession, scope: QueryScope, conf: HypercubeConf): JoinEstimate =
     EstimateBuilder.ofOneCell(
       query,
-      fetched.map(_.map(_.rows).sum).toArray,
-      fetched.map(_.map(_.filteredRows).sum.toDouble).toArray,
+      fetched.lazyZip(unreduced).map(_.map(_.rows).sum + _).toArray,
+      fetched.lazyZip(unreduced).map(_.map(_.filteredRows).sum.toDouble + _).toArray,
       runtime.scheduler.slots,
-      mayBeLost)
+      mayBeLost
+    )
 
   override def prepare(
       session: SparkSession,
@@ -80,14 +83,15 @@ private[spark] final class SingleCellBlock private[batch] (
       listener: QueryListener): () => RDD[InternalRow] = {
     val estimate = dryRun(session, scope, conf)
     val ledger = new SingleCellLedger(estimate, survivors.service, mayBeLost)
-    runtime.open(ledgerId, ledger)
+    runtime.open(account.ledger, ledger)
     listener.follow(progress)
     progress.estimated(estimate, Some(ledger))
     listener.announce()
     survivors.lease.onRelease(progress.enter("done"))
     () => {
       val join = SingleCellJoin(query, sources.map(_.selection), tuples, totals, conf.blockRows)
-      val joined = new SingleCellJoinRdd(sources.map(inOnePartition(session, _)), join, ledger)
+      val inputs = sources.map(inOnePartition(session, _))
+      val joined = new SingleCellJoinRdd(inputs, account.copy(rows = unreduced.sum), join, ledger)
       progress.enter("join")
       joined
     }

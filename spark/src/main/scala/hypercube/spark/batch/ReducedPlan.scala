@@ -96,8 +96,10 @@ private object ReducedPlan {
       }
       ledger match {
         case Some(id) =>
-          val fetched = open.children.map(atomsOf(_).map(survivors.counts))
-          new SingleCellBlock(open.block, sources, survivors, id, fetched)
+          val scans = open.children.map(scansOf)
+          val fetched = scans.map(_.flatMap(scan => placement.atomOf.get(scan.number)).map(survivors.counts))
+          val unreduced = scans.map(_.filterNot(scan => placement.atomOf.contains(scan.number)).map(_.table.rows).sum)
+          new SingleCellBlock(open.block, sources, survivors, CellAccount(id, execution, 0), fetched, unreduced)
         case None =>
           val direct = open.children.zipWithIndex.collect {
             case (scan: NumberedScan, source) if placement.atomOf.contains(scan.number) =>
@@ -108,10 +110,10 @@ private object ReducedPlan {
     }
 
     /** Without those of the blocks in it. */
-    private def atomsOf(input: LogicalPlan): Seq[Int] = input match {
-      case scan: NumberedScan => placement.atomOf.get(scan.number).toSeq
+    private def scansOf(input: LogicalPlan): Seq[NumberedScan] = input match {
+      case scan: NumberedScan => Seq(scan)
       case _: OpenBlock => Nil
-      case _ => input.children.flatMap(atomsOf)
+      case _ => input.children.flatMap(scansOf)
     }
   }
 }

@@ -69,10 +69,12 @@ private object SurvivorRdd {
  * The output of a join that is one cell.
  *
  * @param inputs by atom, each with one partition
+ * @param unreduced for the rows of the small tables that the task reads whole
  * @param ledger lives as long as this does
  */
 private final class SingleCellJoinRdd(
     inputs: Seq[RDD[ColumnarRows]],
+    unreduced: CellAccount,
     join: SingleCellJoin,
     @transient val ledger: SingleCellLedger)
     extends RDD[InternalRow](inputs.head.context, inputs.map(new OneToOneDependency(_))) {
@@ -80,6 +82,7 @@ private final class SingleCellJoinRdd(
   override protected def getPartitions: Array[Partition] = Array(SingleCellJoinRdd.Cell(inputs.map(_.partitions.head)))
 
   override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] = {
+    if (unreduced.rows > 0) unreduced.charge(task)
     val partitions = partition.asInstanceOf[SingleCellJoinRdd.Cell].inputs
     join.run(inputs.zip(partitions).map { case (input, own) => input.iterator(own, task) }, task)
   }

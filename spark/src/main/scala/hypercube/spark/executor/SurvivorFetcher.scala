@@ -19,7 +19,19 @@ import org.apache.spark.sql.hypercube.{PeerAddress, SparkSchedulerState}
  * @param execution the SQL query that began the join, if one did
  * @param rows how many one fetch brings
  */
-final case class CellAccount(ledger: Int, execution: Option[String], rows: Long)
+final case class CellAccount(ledger: Int, execution: Option[String], rows: Long) {
+
+  /** Throws if the cell cannot afford one more fetch. */
+  def charge(task: TaskContext): Unit = {
+    val runtime = ExecutorRuntime.here
+    val reader = JoinTask.reader(task, execution)
+    runtime.ask[Any](ledger, DriverRequest.ChargeSurvivors(rows, reader))
+    task.addTaskFailureListener { (_: TaskContext, cause: Throwable) =>
+      Try(runtime.ask[Any](ledger, DriverRequest.CellFailed(reader, MessageSerializer.write(cause))))
+      ()
+    }
+  }
+}
 
 /**
  * Brings a task one atom's survivors from some shards of a layout.
@@ -44,14 +56,7 @@ final class SurvivorFetcher(handler: Int, atom: Int, keys: KeySelection, columnC
 
   /** All in one chunk. If they are rows of a cell, they are charged before they move. */
   def all(shards: Seq[Int], cell: Option[CellAccount]): ColumnarRows = {
-    for (CellAccount(ledger, execution, rows) <- cell) {
-      val reader = JoinTask.reader(task, execution)
-      runtime.ask[Any](ledger, DriverRequest.ChargeSurvivors(rows, reader))
-      task.addTaskFailureListener { (_: TaskContext, cause: Throwable) =>
-        Try(runtime.ask[Any](ledger, DriverRequest.CellFailed(reader, MessageSerializer.write(cause))))
-        ()
-      }
-    }
+    cell.foreach(_.charge(task))
     fetch(shards)
     val blocks = arrived.values.flatten.toSeq
     cell.foreach(account => runtime.ask[Any](account.ledger, DriverRequest.CellFetched(bytesOf(blocks))))
