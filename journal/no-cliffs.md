@@ -88,6 +88,10 @@ the chain of 4 still took 4,112 ns. A node now divides until all that it has sif
 
 The tree's files are not in the round's reservation of scratch space. A node that cannot write does without.
 
+**A thread had an eighth of the room that was planned.** The varied night's triangles took ten times as long out of core as in memory, and batches were far smaller than forecast.
+We first blamed the packed tiles, which left the last threads no room, but sharing fairly changed nothing. The memory was divided by the computer's 32 cores, where only 4 ran tasks.
+With both mended, at 6 million transfers the triangle went from 23 s to 12 s, and the cross-border triangle from 54 s to 15 s.
+
 ## Large blocks on a grid
 
 A ring of 6 with a rate, a wallet and a customer for each hop has 24 atoms, and its grid takes about 0.5 s to plan in a cold JVM; 55 atoms take 0.7 s. But it was never folded. The lookups' keys
@@ -100,5 +104,5 @@ Beyond 64 atoms, Spark does the topmost joins and each of their sides is a block
 - Filters know keys and not bounds. Where keys have many rows, an out-of-core join still grows faster than its rows.
 - A cell that is refused the memory that it was planned with is joined whole for each of its slices, since its slices go by the bits that its indexes need.
 - Rings are merged only from one end. Meeting in the middle would halve the hops.
-- On a dense graph the constant is large. The plain triangle over 6 million transfers takes 1.2 s of CPU in memory, and 24 to 32 s with 140 or 50 MB for four threads, with or without the tree.
+- On a dense graph the constant is large. The plain triangle over 6 million transfers takes 1.2 s of CPU in memory, and 12 s with 140 MB for four threads.
   Each thread has a quarter of the memory and indexes for itself; threads that shared a piece would need far fewer pieces.

@@ -21,7 +21,7 @@ We ran 200 queries of the varied night (seed 1) over 24 million transfers, once,
 
 A night of 2,000 has the same two texts, ten times each. So there is one pair to share, at any size, and sharing spares at most the plain triangle's map and indexes. That is a fifth of the
 rows. Where the cells fit, it is less than 6.4 s and one map stage, in a night of over 400 s. Where they do not, each batch has indexes of its own and there are none to share. The loops, which
-are most of the time, differ between the two. Memory for the cells is worth far more than sharing: over 100 s here.
+are most of the time, differ between the two. Memory for the cells is worth far more than sharing: over 100 s here, of which [part was a defect](no-cliffs.md#cells-that-outgrow-memory).
 
 ## The design, if a night ever has many
 

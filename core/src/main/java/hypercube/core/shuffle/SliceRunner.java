@@ -33,7 +33,11 @@ public final class SliceRunner implements AutoCloseable {
             return;
         }
         long wanted = buffer.unpackedBytes(slice.cell().regions());
-        reserved = Math.min(wanted, buffer.memory().limit() / cores);
+        long limit = buffer.memory().limit();
+        // Out of core the packed tiles stay in memory. A thread that took part of their room would leave another none.
+        reserved = !mustGoOutOfCore && wanted <= limit / cores
+                ? wanted
+                : Math.min(wanted, Math.max(0, limit - buffer.packedBytes()) / cores);
         while (reserved > 0 && !buffer.memory().tryReserve(reserved)) {
             // Reading a piece from disk once costs far less than joining it out of core.
             boolean madeRoom = reserved == wanted && !mustGoOutOfCore && buffer.spill();

@@ -165,6 +165,10 @@ public final class TileBuffer implements AutoCloseable {
         return new SpillFile(scratchFile.get());
     }
 
+    synchronized long packedBytes() {
+        return packedBytes;
+    }
+
     MemoryBudget memory() {
         return memory;
     }

@@ -58,7 +58,7 @@ private final class SliceJoiner(
         case Some(slice) =>
           stopIfCancelled()
           pulse()
-          runner = new SliceRunner(buffer, slice, join, runtime.cores)
+          runner = new SliceRunner(buffer, slice, join, math.min(descriptor.cores, runtime.cores))
           advance(buffer, take)
       }
     }
