@@ -19,6 +19,8 @@ final class LayeredPlans {
     /** Unions multiply the tuples that brute force tries, so they are left out where a key has more rows than this. */
     private static final int MOST_FAN_OUT = 30;
 
+    private static final int MANY_ROWS = 1000;
+
     private final RandomPlans joins;
     private final Random random;
     private final boolean isSparse;
@@ -37,7 +39,8 @@ final class LayeredPlans {
     }
 
     private ReductionPlan draw() {
-        for (int layers = random.nextInt(1, 5); layers > 0; layers--) {
+        int mostLayers = joins.layout().rows() > MANY_ROWS ? 2 : 4;
+        for (int layers = random.nextInt(1, mostLayers + 1); layers > 0; layers--) {
             int first = tables.size();
             int firstLink = links.size();
             if (random.nextInt(first == 0 ? 10 : 2) == 0) {

@@ -23,6 +23,7 @@ final class NeededRows {
     private final ReductionPlan plan;
     private final BitSet[] filtered;
     private final BitSet[] needed;
+    private final int[][] neighbours;
     private final Map<AtomCopy, Map<Object, BitSet>> indexes = new HashMap<>();
     private final Map<Pairing, BitSet> partners = new HashMap<>();
     private boolean hasSearched;
@@ -32,7 +33,16 @@ final class NeededRows {
         this.plan = plan;
         this.filtered = new BitSet[plan.atoms().size()];
         this.needed = new BitSet[plan.atoms().size()];
+        this.neighbours = new int[needed.length][];
         Arrays.setAll(filtered, this::filter);
+        Arrays.setAll(
+                neighbours,
+                atom -> plan.links().stream()
+                        .map(link -> link.atoms().stream().map(AtomCopy::atom).toList())
+                        .filter(atoms -> atoms.contains(atom))
+                        .flatMapToInt(atoms -> atoms.stream().mapToInt(Integer::intValue))
+                        .distinct()
+                        .toArray());
     }
 
     /** By atom. What a lookup needs depends on the survivors that were read of its sources. */
@@ -77,15 +87,15 @@ final class NeededRows {
     /**
      * Whether some tuple has this row, in which case all the rows of one such tuple are marked.
      *
-     * @param candidates by atom, the rows that fit those chosen so far, or null for an atom that is out of the question
+     * @param candidates by atom, the rows that fit those chosen so far
      * @param before the atoms whose rows have been chosen
      */
     private boolean completes(int atom, int row, BitSet[] candidates, BitSet before) {
         var chosen = (BitSet) before.clone();
         chosen.set(atom);
-        var left = new BitSet[candidates.length];
-        for (int other = 0; other < left.length; other++) {
-            if (other != atom && candidates[other] != null) {
+        BitSet[] left = candidates.clone();
+        for (int other : neighbours[atom]) {
+            if (!chosen.get(other)) {
                 left[other] = (BitSet) candidates[other].clone();
                 left[other].and(partners.computeIfAbsent(new Pairing(atom, row, other), this::partners));
             }
