@@ -38,7 +38,7 @@ class GroupsInPlaceTest {
 
     /**
      * One payer and NULL are heavy, a few payers are busy, and the others pay about once in a hundred days. Some days have
-     * two rates and some none. The batch joins on both parties.
+     * two rates and some none, and a price ends on the day that the next begins. The batch joins on both parties.
      */
     static void defineIn(SparkSession spark) {
         String rows = """
@@ -54,6 +54,9 @@ class GroupsInPlaceTest {
                                 "SELECT date_add('1969-11-20', CAST(id % 30 * 3 AS INT)) AS day, id AS rate FROM range(40)"),
                         1)
                 .createOrReplaceTempView("rates");
+        Snapshots.hold(spark.sql("""
+                        SELECT CAST(id % 100 AS DECIMAL(14, 2)) AS size, id AS price, date_add('1969-11-01', CAST(id DIV 100 * 30 AS INT)) AS since,
+                          if(id < 300, since + 30, NULL) AS until FROM range(400)"""), 2).createOrReplaceTempView("prices");
         Hypercube.expect(spark.sql("SELECT * FROM %1$s a JOIN %1$s b ON a.payee = b.payer".formatted(BOTH)));
         Hypercube.expect(spark.sql("SELECT * FROM pays a JOIN pays b ON a.payee = b.payer"));
     }
@@ -99,6 +102,8 @@ class GroupsInPlaceTest {
             two distinct counts  | 0.40 | SELECT payer, date(at), count(DISTINCT amount) FROM pays GROUP BY 1, 2 HAVING count(DISTINCT payee) >= 3
             over a union         | 0.65 | SELECT payer, date(at), sum(amount) FROM BOTH GROUP BY 1, 2 HAVING count(DISTINCT payee) >= 3
             over a lookup        | 0.45 | SELECT payer, date(at), sum(rate) FROM pays JOIN rates ON day = date(at) GROUP BY 1, 2 HAVING count(*) >= 4
+            over dated prices    | 0.45 | SELECT payer, date(at), sum(price) FROM pays JOIN prices ON size = amount AND date(at) BETWEEN since AND coalesce(until, DATE '2000-01-01') GROUP BY 1, 2 HAVING count(*) >= 3
+            that end before      | 0.42 | SELECT payer, date(at), sum(price) FROM pays JOIN prices ON size = amount AND date(at) >= since AND date(at) < until GROUP BY 1, 2 HAVING count(*) >= 2
             over a window        | 1.00 | SELECT payer, date(at), sum(n) FROM (SELECT *, count(*) OVER (PARTITION BY payee) AS n FROM pays) GROUP BY 1, 2 HAVING count(*) >= 3
             a window's count     | 0.50 | SELECT id, n FROM (SELECT *, PACE AS n FROM pays) WHERE n > 2
             its largest          | 0.50 | SELECT payer, date(at), min(n) FROM (SELECT *, PACE AS n FROM pays) GROUP BY 1, 2 HAVING max(n) > 2

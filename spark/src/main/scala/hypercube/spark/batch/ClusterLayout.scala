@@ -10,7 +10,8 @@ import scala.util.{Failure, Success, Try}
 
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.DriverRuntime
-import hypercube.spark.recognise.{PlanEquivalence, TableKey, TableSnapshot}
+import hypercube.spark.recognise.PlanEquivalence
+import hypercube.spark.recognise.scans.TableProbe
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.classic.SparkSession
 import org.slf4j.LoggerFactory
@@ -28,7 +29,7 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   /** Executors that could not reach each other, and until when they are left out. */
   private val cutOff = new ConcurrentHashMap[String, Deadline]().asScala
 
-  private val repeats = TrieMap.empty[(TableSnapshot, TableKey), Int]
+  private val partners = TrieMap.empty[TableProbe, Int]
   private val predicateIds = new java.util.LinkedHashMap[Any, Long](16, 0.75f, true)
   private var predicates = 0L
 
@@ -72,8 +73,8 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   }
 
   /** Counted once for the layout, by the first query that asks. */
-  def mostRowsOfAValue(session: SparkSession, table: TableSnapshot, key: TableKey): Int =
-    repeats.getOrElseUpdate(table -> key, KeyStatistics.mostRowsOfAValue(session, table, key))
+  def mostPartners(session: SparkSession, probe: TableProbe): Int =
+    partners.getOrElseUpdate(probe, KeyStatistics.mostPartners(session, probe))
 
   private def change(update: => Unit): Unit = synchronized {
     update

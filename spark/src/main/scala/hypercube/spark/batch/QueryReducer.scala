@@ -122,7 +122,7 @@ private[spark] final class QueryReducer(
     }
     val linked = planner.plan(tables.summaries, limits(layout, coversOthers = false))
     val cover = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty).flatMap(_.coverFor(linked).toScala)
-    val plan = linked.withQuorums(planner.quorums(layout.mostRowsOfAValue(session, _, _)).asJava)
+    val plan = linked.withQuorums(planner.quorums(layout.mostPartners(session, _)).asJava)
     progress.reducing(ReductionCeilings.of(plan, cover.toJava, layout.definition.spec.shards))
     val start = System.nanoTime
     val (reduction, run, covering) =

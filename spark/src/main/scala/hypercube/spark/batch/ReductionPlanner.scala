@@ -7,8 +7,8 @@ import hypercube.core.query.InequalityBound
 import hypercube.core.reduce.{AtomCopy, OrderDistances, Quorum, ReductionPlan, RowPredicate}
 import hypercube.core.tile.RangeFilter
 import hypercube.spark.codegen.{LayoutPredicate, SessionSettings}
-import hypercube.spark.recognise.scans.{AtomBound, Hop, ScanAtom, ScanGraph, UnionHop}
-import hypercube.spark.recognise.{TableKey, TableRead, TableSnapshot}
+import hypercube.spark.recognise.scans.{AtomBound, Hop, ScanAtom, ScanGraph, TableProbe, UnionHop}
+import hypercube.spark.recognise.{TableKey, TableRead}
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
 
 /**
@@ -57,16 +57,13 @@ private final class ReductionPlanner(
 
   def keyOf(planned: Int, copy: Int): TableKey = copiesOf(atoms(planned).read).keys(copy)
 
-  /** @param mostRowsOfAValue of a key of a table */
-  def quorums(mostRowsOfAValue: (TableSnapshot, TableKey) => Int): Seq[Quorum] = for {
+  def quorums(mostPartners: TableProbe => Int): Seq[Quorum] = for {
     quorum <- graph.quorums
     (_, members) <- endsOf(UnionHop(quorum.hops.map(Seq(_)))).maxByOption { case (variables, _) =>
       variables.size -> variables.min
     }
-    if quorum.lookups.forall { case (table, _) => !table.isComputed && table.rows <= KeyStatistics.MostCountedRows }
-    rows = quorum.lookups
-      .map(mostRowsOfAValue.tupled)
-      .foldLeft(quorum.rows)((rows, repeats) => (rows - 1) / repeats + 1)
+    if quorum.lookups.forall(KeyStatistics.canCount)
+    rows = quorum.lookups.map(mostPartners).foldLeft(quorum.rows)((rows, repeats) => (rows - 1) / repeats + 1)
     if rows > 1
   } yield {
     val counted = members.zipWithIndex.map { case (member, hop) =>

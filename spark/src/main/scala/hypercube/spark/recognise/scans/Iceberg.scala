@@ -1,7 +1,6 @@
 package hypercube.spark.recognise.scans
 
 import hypercube.core.reduce.Quorum.Clock
-import hypercube.spark.recognise.{TableKey, TableSnapshot}
 import org.apache.spark.sql.catalyst.expressions.{Expression, UnaryExpression, Unevaluable}
 import org.apache.spark.sql.types.DataType
 
@@ -10,14 +9,14 @@ import org.apache.spark.sql.types.DataType
  *
  * @param scans one for each branch of a union, with what it has of each key
  * @param frame if the rows must share a window's frame, their last key is no key but what this clock reads
- * @param lookups the tables that were joined on the way, each of which may repeat a row as often as it has one key
+ * @param lookups the tables that were joined on the way, each of which may repeat a row for each of its partners
  */
 private final case class Iceberg(
     rows: Long,
     scans: Seq[(NumberedScan, Seq[Expression])],
     isWindow: Boolean,
     frame: Option[Clock],
-    lookups: Seq[(TableSnapshot, TableKey)]) {
+    lookups: Seq[TableProbe]) {
 
   /** @param atomOf by scan, its witness in the conjunction that the rows are counted in */
   def over(atomOf: Map[Int, Int]): Option[HopQuorum] =

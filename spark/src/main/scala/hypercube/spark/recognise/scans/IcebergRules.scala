@@ -1,7 +1,6 @@
 package hypercube.spark.recognise.scans
 
 import hypercube.spark.recognise.FlattenedJoins.{conjuncts, isPlain, substitute}
-import hypercube.spark.recognise.{TableKey, TableSnapshot}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Count, Max, Min, Sum}
 import org.apache.spark.sql.catalyst.plans._
@@ -103,7 +102,7 @@ private object IcebergRules {
       distinct.exists(_.forall(value => isPlain(value) && value.references.subsetOf(input.outputSet)))
   }
 
-  private final case class Traced(scans: Seq[(NumberedScan, Seq[Expression])], lookups: Seq[(TableSnapshot, TableKey)])
+  private final case class Traced(scans: Seq[(NumberedScan, Seq[Expression])], lookups: Seq[TableProbe])
 
   private def trace(plan: LogicalPlan, demand: Demand): Option[Traced] = plan match {
     case _ if !plan.expressions.forall(_.deterministic) || demand.keys.exists(isHuge) => None
@@ -149,39 +148,10 @@ private object IcebergRules {
     if (demand.tellsApart(input)) trace(input, demand)
     else
       for {
-        lookups <- lookupsFrom(input.outputSet, inputs.filter(_ ne input), conditions.flatMap(conjuncts))
+        lookups <- TableProbe.of(input.outputSet, inputs.filter(_ ne input), conditions.flatMap(conjuncts))
         found <- trace(input, demand.copy(distinct = None))
       } yield found.copy(lookups = found.lookups ++ lookups)
   }
-
-  /** The inputs as tables, each with the columns that are fixed by the rows before it. None if one cannot be told so. */
-  private def lookupsFrom(
-      fixed: AttributeSet,
-      inputs: Seq[LogicalPlan],
-      conditions: Seq[Expression]): Option[Seq[(TableSnapshot, TableKey)]] = {
-    val sides = conditions.collect { case EqualTo(x, y) => Seq(x -> y, y -> x) }.flatten
-    val keys = sides.collect { case (key, value) if isPlain(value) && value.references.subsetOf(fixed) => key }
-    if (inputs.isEmpty) Some(Nil)
-    else
-      inputs.iterator.flatMap(input => keyOfTable(input, keys).map(input -> _)).nextOption().flatMap {
-        case (input, key) => lookupsFrom(fixed ++ input.outputSet, inputs.filter(_ ne input), conditions).map(key ++ _)
-      }
-  }
-
-  /** It is empty for an aggregate, which has one row for each value of its keys. */
-  private def keyOfTable(input: LogicalPlan, keys: Seq[Expression]): Option[Seq[(TableSnapshot, TableKey)]] =
-    input match {
-      case Filter(_, child) => keyOfTable(child, keys)
-      case Project(columns, child) => keyOfTable(child, keys.map(substitute(_, definedBy(columns))))
-      case Aggregate(groups, columns, _, _) =>
-        val fixed = keys.map(substitute(_, definedBy(columns)))
-        Option.when(groups.forall(group => group.isInstanceOf[Attribute] && fixed.exists(group.semanticEquals)))(Nil)
-      case scan: NumberedScan =>
-        val columns = scan.output.filter(own => keys.exists(own.semanticEquals))
-        val key = TableKey(columns.map(own => (scan.table.ordinalOf(own).get, own.dataType)))
-        Option.when(columns.nonEmpty)(Seq(scan.table -> key))
-      case _ => None
-    }
 
   private def floored(columns: Seq[NamedExpression], floors: Floors): Seq[(Expression, Long)] =
     columns.collect { case alias: Alias if floors.contains(alias.exprId) => alias.child -> floors(alias.exprId) }

@@ -1,7 +1,7 @@
 package hypercube.spark.recognise.scans
 
 import hypercube.core.reduce.Quorum
-import hypercube.spark.recognise.{TableKey, TableRead, TableSnapshot, ValueBound}
+import hypercube.spark.recognise.{TableKey, TableRead, ValueBound}
 import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.types.DataType
@@ -46,14 +46,14 @@ final case class ScanAtom(
  * A row of these hops is needed only if so many of their rows have its variables, and are close to it by the clock.
  *
  * @param times by hop, the table's column that the clock reads
- * @param lookups each may repeat a row as often as its table has one value of its key, so that fewer rows may do
+ * @param lookups each may repeat a row for each of its partners, so that fewer rows may do
  */
 final case class HopQuorum(
     hops: Seq[TableHop],
     rows: Long,
     times: Option[(Seq[Int], Quorum.Clock)],
     keepsWholeKeys: Boolean,
-    lookups: Seq[(TableSnapshot, TableKey)])
+    lookups: Seq[TableProbe])
 
 /** The targets' rows are needed only if a row of one of the sources has the same values of the variables. */
 final case class HopLookup(sources: Seq[Hop], targets: Seq[Hop])

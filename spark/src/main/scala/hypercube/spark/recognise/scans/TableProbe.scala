@@ -1,0 +1,79 @@
+package hypercube.spark.recognise.scans
+
+import hypercube.spark.codegen.WordTypes
+import hypercube.spark.recognise.FlattenedJoins.{defined, isPlain, substitute}
+import hypercube.spark.recognise.{TableKey, TableSnapshot}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, Filter, LogicalPlan, Project}
+
+/**
+ * How a join finds a row's partners in a table, which bounds how many they can be.
+ *
+ * @param period if a partner's period must also hold one of the row's values, as a price's must hold the day of a sale
+ */
+final case class TableProbe(table: TableSnapshot, key: TableKey, period: Option[TableProbe.Period])
+
+object TableProbe {
+
+  /** Two columns of exact words. A NULL in either is taken to leave that end open. */
+  final case class Period(first: Int, last: Int, excludesLast: Boolean)
+
+  /** Those by which rows with the `fixed` columns find their partners in all the inputs. None if one has no such bound. */
+  private[scans] def of(
+      fixed: AttributeSet,
+      inputs: Seq[LogicalPlan],
+      conditions: Seq[Expression]): Option[Seq[TableProbe]] =
+    if (inputs.isEmpty) Some(Nil)
+    else {
+      val ends = endsIn(conditions, value => isPlain(value) && value.references.subsetOf(fixed))
+      inputs.iterator.flatMap(input => into(input, ends).map(input -> _)).nextOption().flatMap { case (input, probe) =>
+        of(fixed ++ input.outputSet, inputs.filter(_ ne input), conditions).map(probe ++ _)
+      }
+    }
+
+  /** What the conditions compare fixed values with: the keys, and the first and last ends of periods. */
+  private final case class Ends(keys: Seq[Expression], periods: Seq[(Expression, Expression, Boolean)]) {
+    def below(columns: Seq[NamedExpression]): Ends = {
+      val definitions = defined(columns, Map.empty)
+      def traced(value: Expression) = substitute(value, definitions)
+      Ends(keys.map(traced), periods.map { case (first, last, isStrict) => (traced(first), traced(last), isStrict) })
+    }
+
+    def fixes(column: Attribute): Boolean = keys.exists(column.semanticEquals)
+  }
+
+  private def endsIn(conditions: Seq[Expression], isFixed: Expression => Boolean): Ends = {
+    val equal = conditions.collect { case EqualTo(x, y) => Seq(x -> y, y -> x) }.flatten
+    val ordered = conditions.collect {
+      case LessThanOrEqual(low, high) => (low, high, false)
+      case GreaterThanOrEqual(high, low) => (low, high, false)
+      case LessThan(low, high) => (low, high, true)
+      case GreaterThan(high, low) => (low, high, true)
+    }
+    val periods = for {
+      (first, value, _) <- ordered if isFixed(value) && WordTypes.areExact(value.dataType)
+      (same, last, isStrict) <- ordered if same.semanticEquals(value)
+    } yield (first, last, isStrict)
+    Ends(equal.collect { case (key, value) if isFixed(value) => key }, periods)
+  }
+
+  /** It is empty for an aggregate, which has one row for each value of its keys. */
+  private def into(input: LogicalPlan, ends: Ends): Option[Seq[TableProbe]] = input match {
+    case Filter(_, child) => into(child, ends)
+    case Project(columns, child) => into(child, ends.below(columns))
+    case Aggregate(groups, columns, _, _) =>
+      Option
+        .when(groups.forall(PartialFunction.cond(_) { case group: Attribute => ends.below(columns).fixes(group) }))(Nil)
+    case scan: NumberedScan =>
+      def ordinalOf(end: Expression): Option[Int] = end match {
+        case Coalesce(column +: _) => ordinalOf(column)
+        case _ => scan.output.find(end.semanticEquals).flatMap(scan.table.ordinalOf)
+      }
+      val key = TableKey(scan.output.filter(ends.fixes).map(own => (scan.table.ordinalOf(own).get, own.dataType)))
+      val periods = ends.periods.flatMap { case (first, last, isStrict) =>
+        ordinalOf(first).zip(ordinalOf(last)).map { case (from, to) => Period(from, to, isStrict) }
+      }
+      Option.when(key.columns.nonEmpty)(Seq(TableProbe(scan.table, key, periods.headOption)))
+    case _ => None
+  }
+}
