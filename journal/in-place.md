@@ -59,4 +59,8 @@ calendar day or within a window's frame, and drops those that have too little co
 - A window's count keeps whole keys, and so does a time that is the least of a group below.
 - Where a time zone's offset changes, a day is taken to be any stretch of 60 hours, which keeps more rows.
 
-RESULTS
+Over 31 such queries with layers, the median took 1.4 s against DuckDB's 5.9, and all took 101 s against 298. The layout is not in that. Every answer matched.
+
+Four took over 5 s. Three of them join each payment to its receiver's count of receipts, which needs whole groups by the other key; the worst took 26 s against DuckDB's 19.
+Before periods were understood, three fees for each corridor turned a floor of 5 into one of 2, and such a query took 25 s where it now takes 2.
+A floor on a sum is not used, and nor is a join of two inputs that already lie in the same shards.
