@@ -4,7 +4,7 @@ import hypercube.spark.executor.CellAccount
 import hypercube.spark.recognise._
 import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock, OpenedPlan}
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.optimizer.ColumnPruning
+import org.apache.spark.sql.catalyst.optimizer.{ColumnPruning, NormalizeFloatingNumbers}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.SQLExecution
@@ -71,7 +71,10 @@ private object ReducedPlan {
       })
     }
 
-    /** The block with its largest input left where it is, if the others have become small enough to copy. */
+    /**
+     * The block with its largest input left where it is, if the others have become small enough to copy. The optimiser
+     * will not see these joins, so their keys are given one spelling of zero and of NaN here.
+     */
     private def inPlace(open: OpenBlock, cube: CubeJoin): Option[LogicalPlan] = {
       val inputs = OpenBlock(cube.block.sources.map(_.plan))(open.cube, open.block).inputs
       val values = cube.totals.fold[Seq[Expression]](open.block.output)(_.ofOne(open.block.output))
@@ -79,7 +82,7 @@ private object ReducedPlan {
       for {
         planner <- broadcasts if planner.canStay(open.joins.copy(inputs = inputs))
         joins <- planner.plan(open.joins.copy(inputs = inputs.lazyZip(open.children).map(optimised)), columns, cube)
-      } yield ColumnPruning(joins)
+      } yield NormalizeFloatingNumbers(ColumnPruning(joins))
     }
 
     /** An input in which no scan has been opened or replaced is still as the block found it. */
