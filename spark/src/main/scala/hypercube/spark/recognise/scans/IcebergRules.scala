@@ -118,10 +118,12 @@ private object IcebergRules {
         case AggregateExpression(extreme @ (_: Min | _: Max), _, _, None, _) => OfSomeRow(extreme.children.head)
       })
       trace(child, Demand(values, if (own.tellsApart(child)) own.distinct else Some(keys), own.tags))
+
+    // A row is dropped from all the projections, so it must be in the same group in each.
     case Expand(projections, output, child) =>
       val each = projections.map(values => demand.below(output.map(_.exprId).zip(values).toMap))
       each.filterNot(_.tags.exists { case (tag, value) => tag.isInstanceOf[Literal] && tag != value }) match {
-        case Seq(only) => trace(child, only)
+        case Seq(only) if each.forall(_.keys == only.keys) => trace(child, only)
         case _ => None
       }
 

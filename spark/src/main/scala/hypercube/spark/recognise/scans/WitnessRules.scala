@@ -160,13 +160,15 @@ private final class WitnessRules(opened: LogicalPlan) {
       reader: Reader): KnownColumns = {
     val keys = by.collect { case key: Attribute if hasOneSpelling(key) => key.exprId }
     val tested = reader.tested.intersect(idsIn(input.output))
+    // An iceberg may thin rows by a key that has several spellings too, which a window below must know.
+    val thinning = keys.toSet ++ (if (icebergs.isEmpty) Nil else idsIn(by))
     cutsGroups ||= reader.isRead && tested.nonEmpty
     if (!reader.isRead) visit(input, reader)
     else if (tested.subsetOf(keys.toSet))
-      visit(input, reader.counting(icebergs, keys.toSet)).vouchingOnlyFor(keys.toSet)
+      visit(input, reader.counting(icebergs, thinning)).vouchingOnlyFor(keys.toSet)
     else {
       val rows = visit(input, reader.copy(isRead = false))
-      val (conjunction, whole) = apart(input, keys.toSet)
+      val (conjunction, whole) = apart(input, thinning)
       conjunction.icebergs ++= icebergs
       lookups += keys.flatMap(key => rows.values.get(key).zip(whole.values.get(key)))
       whole.vouchingOnlyFor(Set.empty) ++ rows
