@@ -1,6 +1,7 @@
 package hypercube.spark.batch
 
 import scala.collection.mutable
+import scala.util.Try
 
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.recognise.{PlanEquivalence, Repeatability, TableSnapshot}
@@ -19,7 +20,7 @@ import org.apache.spark.sql.hypercube.PlanInternals
 private final class ScalarSubqueries(session: SparkSession, scope: QueryScope) {
   private val values = mutable.Map.empty[Any, Option[Literal]]
 
-  /** The same plan if it has none. */
+  /** The same plan if it has none, or if their values make an error of a constant that no row may ever reach. */
   def foldedInto(opened: LogicalPlan): LogicalPlan = {
     val known = opened.transformUpWithPruning(_.containsPattern(SCALAR_SUBQUERY)) { case filter: Filter =>
       filter.transformExpressions {
@@ -27,7 +28,7 @@ private final class ScalarSubqueries(session: SparkSession, scope: QueryScope) {
           values.getOrElseUpdate(PlanEquivalence.key(subquery.plan), valueOf(subquery)).getOrElse(subquery)
       }
     }
-    if (known eq opened) opened else UnwrapCastInBinaryComparison(ConstantFolding(known))
+    if (known eq opened) opened else Try(UnwrapCastInBinaryComparison(ConstantFolding(known))).getOrElse(opened)
   }
 
   /** A block would start the query's other blocks, which have yet to be reduced. */
