@@ -1,6 +1,7 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryEstimate;
@@ -33,6 +34,10 @@ class WitnessRulesTest {
         hold("cash", payments);
         hold("account", "SELECT id AS number, id % 2 AS flag FROM range(100)");
         hold("seed", "SELECT 100L AS at, 7L AS dst");
+        hold("rare", """
+                SELECT id AS at, if(id < 5, NULL, id) AS src, id % 5 + 3 AS dst, -0.0D AS zero,
+                       collate(if(id < 5, 'a', string(id)), 'UTF8_LCASE') AS name FROM range(100)""");
+        Hypercube.expect(spark.sql("SELECT * FROM seed s JOIN rare r ON r.src = s.dst"));
         Hypercube.expect(spark.sql("""
                 SELECT * FROM seed s JOIN pay p ON p.src = s.dst JOIN cash c ON c.src = p.dst AND c.at > p.at
                 JOIN account a ON a.number = c.dst"""));
@@ -68,6 +73,49 @@ class WitnessRulesTest {
     void aScalarSubqueryFiltersBeforeTheReduction() {
         var sql = "SELECT * FROM seed s JOIN pay p ON p.src = s.dst WHERE p.at > (SELECT max(at) FROM cash) - 100";
         assertEquals(1, scans(sql).get(1).rows());
+    }
+
+    @Test
+    void aScalarSubqueryRaisesNoErrorThatNoRowReaches() {
+        var sql = """
+                SELECT * FROM seed s JOIN pay p ON p.src = s.dst
+                WHERE p.at >= 0 OR size(sequence(1, 5, -(SELECT count(*) FROM cash))) > 0""";
+        assertEquals(4, scans(sql).get(1).rows());
+    }
+
+    /** The totals by payee are in the group of the null payer, and are made of rows whose own payers have no quorum. */
+    @Test
+    void aQuorumOfOneGroupingSetSparesTheRowsOfTheOthers() {
+        scans("""
+                SELECT src, sum(n) FROM (
+                    SELECT src, at, grouping_id() AS level, count(*) AS n FROM rare
+                    GROUP BY GROUPING SETS ((src, at), (dst)))
+                GROUP BY src HAVING count(*) FILTER (WHERE level = 1) >= 2""");
+    }
+
+    @Test
+    void aQuorumByACollatedKeySparesTheWindowBelow() {
+        var batch = LocalSpark.session(Map.of("spark.hypercube.eager", true));
+        for (int query = 0; query < 3; query++) {
+            Hypercube.expect(batch.sql("SELECT count(*) OVER (PARTITION BY name) FROM global_temp.rare"));
+        }
+        var sql = """
+                SELECT * FROM (
+                    SELECT at, total, count(*) OVER (PARTITION BY name) AS namesakes FROM (
+                        SELECT *, sum(at) OVER (PARTITION BY dst) AS total FROM global_temp.rare))
+                WHERE namesakes >= 2
+                UNION ALL SELECT at, 0, count(*) OVER (PARTITION BY name) FROM global_temp.rare""";
+        var outcome = Outcome.of(batch, sql).assertAnswer(Outcome.pairwise(batch, sql));
+        assertFalse(outcome.report().estimate().scans().isEmpty());
+    }
+
+    @Test
+    void survivorsThatStayMeetZeroOfEitherSign() {
+        var batch = LocalSpark.session(
+                Map.of("spark.hypercube.eager", true, "spark.hypercube.slices", 1, "spark.hypercube.stayRows", 1));
+        var sql = "SELECT r.at FROM global_temp.rare r JOIN global_temp.seed s ON r.dst = s.dst AND r.zero = s.at * 0D";
+        var outcome = Outcome.inABatch(batch, sql).assertAnswer(Outcome.pairwise(batch, sql));
+        assertEquals(1, outcome.stayingBlocks());
     }
 
     @Test
