@@ -2,6 +2,7 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -143,7 +144,7 @@ class ComputedTablesTest {
                 var watch = Hypercube.watch(spark, estimate -> {})) {
             spark.sql(RING_OF_PAIRS).write().partitionBy("day").parquet(out);
             assertEquals(1, tablesIn(watch.report().estimate()));
-            assertFalse(memory.equals(runtime.memoryForCells()), "the table's memory is accounted");
+            assertNotEquals(memory, runtime.memoryForCells(), "the table's memory is accounted");
         }
         Eventually.holds("the table is dropped", () -> memory.equals(runtime.memoryForCells()));
         Eventually.holds(
@@ -152,6 +153,28 @@ class ComputedTablesTest {
         assertEquals(
                 Outcome.pairwise(spark, RING_OF_PAIRS).sorted(),
                 Answer.of(spark.read().parquet(out)).sorted());
+    }
+
+    @Test
+    void aCancelledQueryDropsItsTable() throws Exception {
+        Outcome.inABatch(spark, "SELECT count(*) FROM hops a JOIN hops b ON b.src = a.dst");
+        var context = spark.sparkContext();
+        var runtime = DriverRuntime.of(context);
+        var memory = runtime.memoryForCells();
+        context.setJobGroup("rings", "", true);
+        try (var scope = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {
+                    assertNotEquals(memory, runtime.memoryForCells(), "the table is there");
+                    context.cancelJobGroup("rings");
+                })) {
+            var failure =
+                    assertThrows(Exception.class, () -> spark.sql(RING_OF_PAIRS).collect());
+            assertTrue(ExceptionUtils.getStackTrace(failure).contains("cancelled"), failure::toString);
+            assertFalse(ExceptionUtils.getStackTrace(failure).contains("the table is there"));
+        } finally {
+            context.clearJobGroup();
+        }
+        Eventually.holds("the table is dropped", () -> memory.equals(runtime.memoryForCells()));
     }
 
     static int tablesIn(QueryEstimate estimate) {

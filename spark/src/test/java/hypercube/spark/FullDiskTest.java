@@ -153,6 +153,30 @@ class FullDiskTest {
         }
     }
 
+    /** The layout's own tables fit its memory, and the query's does not. */
+    @Test
+    void soIsATemporaryTable() throws Exception {
+        var spark = small.newSession();
+        spark.conf().set("spark.hypercube.layoutMemory", 2 << 20);
+        Hops.defineIn(spark);
+        var sql = "SELECT a.id, r.id " + Hops.RING + " LEFT JOIN range(400000) r ON r.id = a.src";
+        Hypercube.expect(spark.sql(sql));
+        var expected = outcome(spark, sql).answer();
+        Eventually.holds(
+                "the first run's table is gone", () -> ScratchFiles.in(disk).isEmpty());
+        fill();
+        try {
+            var plan = outcome(spark, sql)
+                    .assertAnswer(expected)
+                    .report()
+                    .estimate()
+                    .text();
+            assertTrue(plan.contains("computed rows are read whole") && plan.contains("No space left on device"), plan);
+        } finally {
+            Files.delete(disk.resolve(BALLAST));
+        }
+    }
+
     private static Outcome outcome(SparkSession spark, String sql) {
         try (var scope = Hypercube.scope(spark)) {
             return Outcome.of(spark, sql);
