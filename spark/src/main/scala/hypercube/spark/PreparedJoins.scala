@@ -105,8 +105,9 @@ private object PreparedJoins {
     joins
   }
 
-  private def asPlanned(joins: JoinBlock): Seq[JoinBlock] = synchronized(
-    replacements.getOrElse(joins.block, Seq(joins)))
+  /** A staged query's blocks are replaced twice: by those of what is left after its stages, and when that is reduced. */
+  private def asPlanned(joins: JoinBlock): Seq[JoinBlock] =
+    synchronized(replacements.get(joins.block)).fold(Seq(joins))(_.flatMap(asPlanned))
 
   private def ofThisQuery(session: SparkSession): Option[PreparedJoins] = for {
     id <- Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))

@@ -1,11 +1,12 @@
 package hypercube.spark
 
+import scala.annotation.tailrec
 import scala.jdk.CollectionConverters._
 import scala.util.control.NonFatal
 
 import hypercube.core.reduce.ReductionResult
 import hypercube.core.report.JoinException
-import hypercube.spark.batch.QueryReducer
+import hypercube.spark.batch.{QueryReducer, ReducedPlan}
 import hypercube.spark.recognise.{SharedSubplan, StagedPlan, TableSnapshot}
 import hypercube.spark.recognise.scans.OpenedPlan
 import hypercube.spark.rules.OptimizerBarrier
@@ -38,36 +39,45 @@ private final case class StagedQueryExec(output: Seq[Attribute])(@transient priv
 
   override protected def doExecute(): RDD[InternalRow] = QueryScopes.of(sparkContext).inQuery { scope =>
     val stats = QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session))
-    val plan =
-      try stats.withBlocksToCome(QueryScopes.of(sparkContext).attempt(scope)(afterStages(_, stats)))
+    val left =
+      try
+        stats.withBlocksToCome(QueryScopes.of(sparkContext).attempt(scope)(runStages(logical.staged.stages, _, stats)))
       catch {
         case NonFatal(error) if ExceptionUtils.indexOfType(error, classOf[JoinException]) < 0 =>
           scope.failIfStopped()
           // Under the barrier it is not taken for the whole query, and so is not staged again.
-          OptimizerBarrier(logical.written)
+          Right(OptimizerBarrier(logical.written))
       }
-    PreparedJoins.replace(logical.written, plan)
-    PlanInternals.physical(session, plan).execute()
+    PreparedJoins.replace(logical.written, left.fold(_.plan, identity))
+    PlanInternals.physical(session, left.fold(ReducedQuery(output)(_, logical.written), identity)).execute()
   }
 
-  /** What is left to run. */
-  private def afterStages(scope: QueryScope, stats: QueryStats): LogicalPlan = {
-    val conf = HypercubeSettings.tuning(session.sessionState.conf)
-    val largest = OpenedPlan.tablesOf(logical.written).map(_.rows).max
-    def store(stage: SharedSubplan) = stage.rows(stats.listener.moved)
-    def isCheap(stage: SharedSubplan) = conf.features.eager || rowsRead(stage) < StagedQueryExec.CheapFraction * largest
-
-    val costly = logical.staged.stages.to(LazyList).dropWhile(stage => isCheap(stage) && { store(stage); true })
-    val whole = costly.headOption.flatMap { stage =>
-      def isLess(left: ReductionResult) =
-        2 * left.rows < rowsRead(stage).min(left.atoms.asScala.map(_.filteredRows).max)
-      new QueryReducer(session, scope, conf, stats.listener, isLess).reduce(logical.written)
-    }
-    whole.map(ReducedQuery(output)(_, logical.written)).getOrElse {
-      costly.foreach(store)
-      PlanReducedQueries.queryOf(session.sessionState.optimizer.execute(logical.staged.rest))
-    }
+  /** Gives what is left to run. The first stage that is not cheap decides whether that is the whole query, reduced. */
+  @tailrec private def runStages(
+      stages: Seq[SharedSubplan],
+      scope: QueryScope,
+      stats: QueryStats): Either[ReducedPlan, LogicalPlan] = stages match {
+    case stage +: later if isCheap(stage) =>
+      stage.rows(stats.listener.moved)
+      runStages(later, scope, stats)
+    case _ =>
+      stages.headOption.flatMap(wholeIfSmaller(_, scope, stats)).toLeft {
+        stages.foreach(_.rows(stats.listener.moved))
+        PlanReducedQueries.queryOf(session.sessionState.optimizer.execute(logical.staged.rest))
+      }
   }
+
+  private def isCheap(stage: SharedSubplan): Boolean = tuning.features.eager ||
+    rowsRead(stage) < StagedQueryExec.CheapFraction * OpenedPlan.tablesOf(logical.written).map(_.rows).max
+
+  /** No stage reads more of a table than passes its filters, which the reduction has sampled. */
+  private def wholeIfSmaller(stage: SharedSubplan, scope: QueryScope, stats: QueryStats): Option[ReducedPlan] = {
+    def isSmaller(left: ReductionResult) =
+      2 * left.rows < rowsRead(stage).min(left.atoms.asScala.map(_.filteredRows).max)
+    new QueryReducer(session, scope, tuning, stats.listener, isSmaller).reduce(logical.written)
+  }
+
+  private def tuning = HypercubeSettings.tuning(session.sessionState.conf)
 
   /** A stage that is not reduced reads all of its tables, and one that reads only earlier stages has been paid for. */
   private def rowsRead(stage: SharedSubplan): Long = stage.planned match {

@@ -96,6 +96,14 @@ class ComputedTablesTest {
     }
 
     @Test
+    void aBlockBesideTheStagesIsEstimatedOnceAndAsItIsReduced() {
+        var outcome = withTables(1, RING_OF_PAIRS + " UNION ALL SELECT a.id, b.id, c.day " + Hops.RING);
+        assertEquals(
+                2, outcome.report().estimate().blocks().size(), outcome.report().estimate()::text);
+        assertEquals(1, outcome.accuracy());
+    }
+
+    @Test
     void aReaderOfFewGroupsDoesNotPayForThemAll() {
         withTables(0, RING_OF_PAIRS + " WHERE a.src BETWEEN 3000 AND 3030");
     }

@@ -95,9 +95,10 @@ private[spark] final class QueryReducer(
       try {
         if (batch.isDefined && layout.ready.isEmpty) progress.awaitingLayout(Some(layout.definition.estimate))
         val generation = if (batch.isDefined) Some(layout.generation().get()) else layout.ready
+        progress.end()
         Some(for {
           built <- generation.toRight(None)
-          tables = { progress.end(); QueryTables.of(opened, graph, layout, built, scope, listener) }
+          tables = QueryTables.of(opened, graph, layout, built, scope, listener)
           planner = new ReductionPlanner(graph, layout, tables.definition, settings)
           _ <- Either.cond(planner.isOfUse, (), tables.notes.lastOption)
           reduced <- reduceOn(opened, planner, tables, layout, built, isRepeat = tries < QueryReducer.Tries)

@@ -1,11 +1,11 @@
 package hypercube.spark.batch
 
 import hypercube.core.tile.ColumnarRows
-import hypercube.spark.codegen.{ColumnarRowView, GeneratedCode}
+import hypercube.spark.codegen.ColumnarRowView
 import hypercube.spark.recognise.{CountedScan, CubeJoin}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, BoundReference, Expression}
+import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.optimizer.BuildRight
 import org.apache.spark.sql.catalyst.plans.JoinType
 import org.apache.spark.sql.catalyst.plans.logical.statsEstimation.EstimationUtils
@@ -54,10 +54,7 @@ final case class SurvivorScanExec(
 
   override protected def stringArgs: Iterator[Any] = Iterator(output)
 
-  override protected def doExecute(): RDD[InternalRow] = {
-    val columns = output.zipWithIndex.map { case (column, at) => BoundReference(at, column.dataType, column.nullable) }
-    inputRDD.mapPartitions(_.map(GeneratedCode.projection(columns)))
-  }
+  override protected def doExecute(): RDD[InternalRow] = ColumnarRowView.unpacked(rows, output)
 }
 
 /**

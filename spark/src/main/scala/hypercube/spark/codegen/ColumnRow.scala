@@ -108,13 +108,7 @@ object ColumnarRowView {
   /** The rows as Spark's operators want them. */
   def unpacked(chunks: RDD[ColumnarRows], output: Seq[Attribute]): RDD[InternalRow] = {
     val columns = output.zipWithIndex.map { case (column, at) => BoundReference(at, column.dataType, column.nullable) }
-    chunks.mapPartitions { own =>
-      val project = GeneratedCode.projection(columns)
-      own.flatMap { chunk =>
-        val view = new ColumnarRowView(chunk)
-        Iterator.tabulate(chunk.size)(row => project(view.at(row)))
-      }
-    }
+    chunks.mapPartitions(_.flatMap(new ColumnarRowView(_).all).map(GeneratedCode.projection(columns)))
   }
 }
 
