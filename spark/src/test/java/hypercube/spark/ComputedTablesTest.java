@@ -108,14 +108,13 @@ class ComputedTablesTest {
         withTables(0, RING_OF_PAIRS + " WHERE a.src BETWEEN 3000 AND 3030");
     }
 
-    /** No reader wants the group or the column that raises the error, and the last sum is too large for a word. */
+    /** No reader wants the group that raises the error, and the last sum is too large for a word. */
     @ParameterizedTest
     @CsvSource(
             delimiter = ';',
             value = {
                 "sum(10 / (src - 9)); a.x <= b.x + 1 AND a.src > 20 AND b.src > 20",
                 "sum(src - 9); a.x < b.x AND 10 / a.x > 0 AND a.src > 20",
-                "count(*) / count_if(day > 2); TRUE",
                 "sum(CAST(id AS DECIMAL(28, 2)) * 100000000000000); a.x < b.x"
             })
     void aStageRaisesNoErrorThatTheQueryWouldNot(String value, String condition) {
@@ -123,6 +122,11 @@ class ComputedTablesTest {
         withTables(0, """
                 WITH g AS (SELECT src, dst, max(day) AS day, %s AS x FROM hops GROUP BY 1, 2)
                 SELECT a.src, b.day FROM g a JOIN g b ON b.src = a.dst AND b.day > a.day WHERE %s""".formatted(value, condition));
+    }
+
+    @Test
+    void aColumnThatNoReaderWantsIsNotComputed() {
+        withTables(1, RING_OF_PAIRS.replace("AS day,", "AS day, count(*) / count_if(day > 2) AS ratio,"));
     }
 
     @Test

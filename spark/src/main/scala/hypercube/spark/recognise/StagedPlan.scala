@@ -7,7 +7,7 @@ import hypercube.spark.recognise.Repeatability.makesAChoice
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Sum}
 import org.apache.spark.sql.catalyst.optimizer.InlineCTE
-import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, Filter, LogicalPlan, Project}
+import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.trees.TreePattern
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.PlanInternals
@@ -16,7 +16,7 @@ import org.apache.spark.sql.types.{DataType, Decimal, DecimalType}
 /**
  * A query cut at its [[ComparedAggregates]]. Each is computed once, however many read it, and is then a table to them.
  *
- * The stages may raise errors that the query would not, since they have groups and columns that no reader wants.
+ * The stages may raise errors that the query would not, since they have groups that no reader wants.
  *
  * @param stages each after those that it reads
  * @param rest not yet optimised
@@ -35,13 +35,16 @@ object StagedPlan {
     val mayCut =
       plan.deterministic && !plan.containsPattern(TreePattern.CTE) && !plan.subqueriesAll.exists(makesAChoice)
     val keys = if (mayCut) ComparedAggregates.keysIn(plan) else Set.empty[Any]
+    def stageOf(part: LogicalPlan) = Option
+      .when(keys.nonEmpty && ComparedAggregates.valuesOf(part).nonEmpty && !part.isInstanceOf[Project])(part)
+      .map(PlanEquivalence.key)
+      .filter(keys(_) && PlanInternals.isStorable(part))
+    val needed = NeededColumns.of(plan).flatMap { case (part, places) => stageOf(part).map(_ -> places) }
+    val columns = needed.groupMapReduce(_._1)(_._2)(_ ++ _).transform((_, places) => places.toSeq.sorted)
     val stages = mutable.LinkedHashMap.empty[Any, SharedSubplan]
-    def cut(part: LogicalPlan): LogicalPlan = part match {
-      case _: Aggregate | _: Filter if ComparedAggregates.valuesOf(part).nonEmpty && PlanInternals.isStorable(part) =>
-        Some(PlanEquivalence.key(part)).filter(keys).fold(part.mapChildren(cut)) { key =>
-          reader(part, stages.getOrElseUpdate(key, new SharedSubplan(session, narrowed(part.mapChildren(cut)))))
-        }
-      case _ => part.mapChildren(cut)
+    def cut(part: LogicalPlan): LogicalPlan = stageOf(part).fold(part.mapChildren(cut)) { key =>
+      def stage = new SharedSubplan(session, narrowed(part.mapChildren(cut), columns(key)))
+      reader(part, columns(key), stages.getOrElseUpdate(key, stage))
     }
     val rest = cut(plan)
     Option.when(stages.nonEmpty)(StagedPlan(stages.values.toSeq, rest))
@@ -51,9 +54,9 @@ object StagedPlan {
    * A sum of decimals has a type that is too wide for a word, and bounds need words. Its values nearly always fit one.
    * If one does not, the stage fails.
    */
-  private def narrowed(part: LogicalPlan): LogicalPlan = {
+  private def narrowed(part: LogicalPlan, places: Seq[Int]): LogicalPlan = {
     val values = ComparedAggregates.valuesOf(part)
-    val columns = part.output.map { column =>
+    val columns = places.map(part.output).map { column =>
       column.dataType match {
         case wide: DecimalType if values(column.exprId) && isNarrowed(wide) =>
           Alias(Cast(column, DecimalType(Decimal.MAX_LONG_DIGITS, wide.scale), None, EvalMode.ANSI), column.name)()
@@ -76,11 +79,13 @@ object StagedPlan {
     wide.precision > Decimal.MAX_LONG_DIGITS && wide.scale <= FinestNarrowedScale
   }
 
-  /** Has the part's own columns, with their ids and types. */
-  private def reader(part: LogicalPlan, stage: SharedSubplan): LogicalPlan = {
+  /** Has the part's own columns, with their ids and types. Those that are not stored are null, and are never read. */
+  private def reader(part: LogicalPlan, places: Seq[Int], stage: SharedSubplan): LogicalPlan = {
     val stored = stage.plan.output.map(_.newInstance())
-    def as(column: Attribute, value: Attribute) =
+    val columns = part.output.zipWithIndex.map { case (column, at) =>
+      val value = stored.lift(places.indexOf(at)).getOrElse(Literal(null, column.dataType))
       Alias(Cast(value, column.dataType), column.name)(column.exprId, column.qualifier, Some(column.metadata))
-    Project(part.output.lazyZip(stored).map(as), Materialized(stored, stage))
+    }
+    Project(columns, Materialized(stored, stage))
   }
 }
