@@ -254,3 +254,30 @@ executor needs. We had guessed that nested queries stop early too often for a bo
 ([the second of its wrong answers](../docs/spark-fixes.md)), keeps three rows of the whole table, and so never meets the row whose cast fails.
 In the shrunk case, DuckDB shows that `'n/a 8'` passes every join before the cast. The error is right, and the engine is unchanged. `FuzzerTest` runs the seed.
 
+
+### New seeds against that baseline
+
+All ran in local mode, on four threads of a machine that had three times more work than cores.
+
+| Engine at | Seeds from | Queries | Agreed | Stock Spark fails too | Under 0.9 of the estimate, excused | Wrong answers | Other failures |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `c547c4c` | 7,000,000 | 20,000 | 19,977 | 23 | 88 | 0 | 0 |
+
+The other two excuses were never needed. 18,481 answers had rows, 98.1% of the blocks ran in the cube, and 2,731 blocks were reduced.
+
+Two more runs followed, while the reduction was being widened to the whole plan, and each was stopped early. Neither gave a wrong answer.
+That at `778827a` had 4 failures in 9,750 queries from seed 7,100,000, and that at `5799dac` had 2 in 8,250 from seed 7,200,000.
+
+| Seeds | Cause | |
+|---|---|---|
+| 7103198, 7103706, 7107585, and 632 in CI | An input that was optimised again got an alias with its own child's id, which Spark's validation refuses | Mended |
+| 7203190, 7203821 | A reduced query whose rows became JVM objects could not store them. It took that for a false error, ran again unreduced, and answered rightly. Only the lower bound on the estimate showed it | Mended. The tally now counts the queries that run again |
+| 7102286 | The answer is empty, and 401 of 465 estimated rows were shuffled. It passes without adaptive execution, which probably ends the query while another block is half fetched. The excuse covers only a block that was never read | Left as it is, since no promise is broken |
+
+An error in announcing a case's own query to its batch used to be ignored. It is now judged like any other, since a night would fail the query for it.
+
+**One wrong answer is open.** With those mends, at `545fd4a`, 4,000 more ran from seed 7,300,000. 3,994 agreed, stock Spark failed too in 5, and seed 7303031 lost a row.
+Stock Spark's answer is wrong too, and so is that of `c547c4c`. The query is a UNION ALL of two FULL JOINs, each with an INTERSECT ALL over the same window. It is right with
+`spark.sql.unionOutputPartitioning=false`, and also with `spark.sql.exchange.reuse=false`. So Spark probably counts on a union's partitioning and loses it when it reuses an exchange.
+We have not turned either off, since what that would cost a reduced plan with unions is not measured. In that run 60 queries ran again unreduced after an error. They were not
+examined one by one, and the grammar draws failing casts on purpose.

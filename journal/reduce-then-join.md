@@ -35,6 +35,12 @@ Such tasks may hold every slot, so the layout cannot be scanned by Spark tasks: 
 On 4 VMs at 96 million transfers, one lost power 35 s into a warm night. The other three built the layout again in 12.5 s, no query ran twice, and none passed its estimate.
 Building only the lost shards would be the next gain.
 
+At `c547c4c`, `faults/run layouts` broke none of its 22 checks in two runs on a busy computer. Seed 1 struck 22 faults, and 3,773 results were compared. It cut a link between
+two peers only once, so seed 2 was run with only cut links and closed ports: 11 faults, 1,907 results, and no query failed.
+
+A later `strike` found a single cell that counted no rows. It joined another block's output to a small table that was not laid out, and only survivors were charged.
+Such a table now counts in full. Giving that block a grid would have counted it too, at the price of a shuffle.
+
 ## No coordinator for the passes
 
 If the driver ordered each pass, a query would cost it two messages for each executor and each of about ten passes. Instead every member gets every other's counts, and runs the
