@@ -90,7 +90,8 @@ class WitnessRulesTest {
                 SELECT src, sum(n) FROM (
                     SELECT src, at, grouping_id() AS level, count(*) AS n FROM rare
                     GROUP BY GROUPING SETS ((src, at), (dst)))
-                GROUP BY src HAVING count(*) FILTER (WHERE level = 1) >= 2""");
+                GROUP BY src HAVING count(*) FILTER (WHERE level = 1) >= 2
+                UNION ALL SELECT r.src, 0 FROM rare r JOIN seed s ON r.src = s.dst""");
     }
 
     @Test
@@ -100,10 +101,12 @@ class WitnessRulesTest {
             Hypercube.expect(batch.sql("SELECT count(*) OVER (PARTITION BY name) FROM global_temp.rare"));
         }
         var sql = """
-                SELECT * FROM (
-                    SELECT at, total, count(*) OVER (PARTITION BY name) AS namesakes FROM (
-                        SELECT *, sum(at) OVER (PARTITION BY dst) AS total FROM global_temp.rare))
+                WITH totals AS (SELECT *, sum(at) OVER (PARTITION BY dst) AS total FROM global_temp.rare)
+                SELECT * FROM (SELECT at, total, count(*) OVER (PARTITION BY name) AS namesakes FROM totals)
                 WHERE namesakes >= 2
+                UNION ALL
+                SELECT 0, sum(most), 0 FROM (SELECT name, max(total) AS most FROM totals GROUP BY name, at)
+                GROUP BY name HAVING count(*) >= 2
                 UNION ALL SELECT at, 0, count(*) OVER (PARTITION BY name) FROM global_temp.rare""";
         var outcome = Outcome.of(batch, sql).assertAnswer(Outcome.pairwise(batch, sql));
         assertFalse(outcome.report().estimate().scans().isEmpty());

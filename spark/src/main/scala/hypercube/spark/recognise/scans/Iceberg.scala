@@ -23,7 +23,7 @@ private final case class Iceberg(
     Option.when(scans.forall(own => atomOf.contains(own._1.number))) {
       val hops = scans.map { case (scan, keys) =>
         val columns = keys.dropRight(frame.size).zipWithIndex.flatMap { case (key, variable) =>
-          ordinalIn(scan, key).map(ordinal => (ordinal, key.dataType) -> variable)
+          UniformKey.unapply(key).flatMap(ordinalIn(scan, _)).map(ordinal => (ordinal, key.dataType) -> variable)
         }
         TableHop(atomOf(scan.number), columns.toMap)
       }

@@ -8,8 +8,6 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.plans._
 import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
-import org.apache.spark.sql.types._
 
 /**
  * The table of rules that says, for each operator, which rows of its inputs a query can need.
@@ -137,8 +135,8 @@ private final class WitnessRules(opened: LogicalPlan) {
    */
   private def grouped(aggregate: Aggregate, reader: Reader): KnownColumns = {
     val (aggregated, keys) = aggregate.aggregateExpressions.partition(_.exists(_.isInstanceOf[AggregateExpression]))
-    val plain = AttributeSet(aggregate.groupingExpressions.collect {
-      case key: Attribute if hasOneSpelling(key) => key
+    val plain = AttributeSet(aggregate.groupingExpressions.collect { case UniformKey(key) =>
+      key
     })
     val passed = keys.filter(_.references.subsetOf(plain))
     cutsGroups ||= aggregated.nonEmpty && passed.exists(key => reader.tested(key.exprId))
@@ -158,17 +156,15 @@ private final class WitnessRules(opened: LogicalPlan) {
       by: Seq[Expression],
       icebergs: Seq[Iceberg],
       reader: Reader): KnownColumns = {
-    val keys = by.collect { case key: Attribute if hasOneSpelling(key) => key.exprId }
+    val keys = by.collect { case UniformKey(key) => key.exprId }
     val tested = reader.tested.intersect(idsIn(input.output))
-    // An iceberg may thin rows by a key that has several spellings too, which a window below must know.
-    val thinning = keys.toSet ++ (if (icebergs.isEmpty) Nil else idsIn(by))
     cutsGroups ||= reader.isRead && tested.nonEmpty
     if (!reader.isRead) visit(input, reader)
     else if (tested.subsetOf(keys.toSet))
-      visit(input, reader.counting(icebergs, thinning)).vouchingOnlyFor(keys.toSet)
+      visit(input, reader.counting(icebergs, keys.toSet)).vouchingOnlyFor(keys.toSet)
     else {
       val rows = visit(input, reader.copy(isRead = false))
-      val (conjunction, whole) = apart(input, thinning)
+      val (conjunction, whole) = apart(input, keys.toSet)
       conjunction.icebergs ++= icebergs
       lookups += keys.flatMap(key => rows.values.get(key).zip(whole.values.get(key)))
       whole.vouchingOnlyFor(Set.empty) ++ rows
@@ -232,11 +228,5 @@ private object WitnessRules {
         case (id, column: Attribute) if below.origins.contains(column.exprId) => id -> below.origins(column.exprId)
       }.toMap
     )
-  }
-
-  /** Otherwise the rows of one group may differ in it, as 'a' and 'A' do under a collation, or 0.0 and -0.0. */
-  private def hasOneSpelling(column: Attribute): Boolean = column.dataType match {
-    case FloatType | DoubleType | _: StructType | _: ArrayType | _: MapType => false
-    case other => UnsafeRowUtils.isBinaryStable(other)
   }
 }
