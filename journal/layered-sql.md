@@ -44,6 +44,20 @@ It also let us drop the rule that a single cell must have no key or filter that 
 An optimiser rule would have been simplest, but a plan is optimised when it is checked or explained, long before it runs. A strategy that rewrites the root confuses adaptive execution, which finds its
 stages again by the identity of logical nodes. So the reduced query is a leaf, with a plan of its own inside.
 
+## A reading that set out to break it
+
+Someone who had written none of this read it for wrong answers, and tried about 250 queries against Spark's own joins. These went wrong, and each now has a test.
+
+| Query | Cause | Now |
+|---|---|---|
+| A join on doubles whose largest input stays, after a reduction, lost the rows with -0.0 | Its hash joins are made after the optimiser has normalised keys | They are normalised when they are made |
+| A floor on a count by a collated key gave wrong values of a window below | The quorum dropped rows by a key that no rule passes down, so the window did not know of it | No quorum is counted by such a key |
+| A floor on the count of one grouping set gave wrong totals of another | A row feeds every set, and was dropped from all | A quorum passes only where a row has the same keys in every set |
+| A lookup in a small CSV file lost rows that had a bad value in a column that the query did not read | All the file's columns were stored | Only those that are read |
+| An error from a branch that no row reaches | A scalar subquery's value made the branch a constant, which was folded | The subquery is then left to Spark |
+
+Bounds, time zones, the merging of partial tuples, the order of results, writes and cached Datasets gave none. The dictionaries were only read, and everything ran in one process.
+
 ## Wrong guesses
 
 - We first gave a table no copy by a key that it shares only with a table a hundred times smaller, to keep it from being grouped by its currency. That also lost the watchlist, in

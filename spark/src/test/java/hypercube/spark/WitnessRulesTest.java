@@ -7,12 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.report.QueryEstimate;
 import hypercube.core.report.ScanEstimate;
 import hypercube.spark.fuzz.Snapshots;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -119,6 +123,15 @@ class WitnessRulesTest {
         var sql = "SELECT r.at FROM global_temp.rare r JOIN global_temp.seed s ON r.dst = s.dst AND r.zero = s.at * 0D";
         var outcome = Outcome.inABatch(batch, sql).assertAnswer(Outcome.pairwise(batch, sql));
         assertEquals(1, outcome.stayingBlocks());
+    }
+
+    @Test
+    void aSmallFileLosesNoRowForAColumnThatIsNotRead(@TempDir Path folder) throws IOException {
+        var file = Files.writeString(folder.resolve("watched.csv"), "7,no number");
+        var reader = spark.read().schema("number bigint, risk int").option("mode", "DROPMALFORMED");
+        reader.csv(file.toString()).createOrReplaceTempView("watched");
+        var scans = scans("SELECT at FROM pay WHERE src IN (SELECT number FROM watched)");
+        assertEquals(4, scans.get(0).rows());
     }
 
     @Test

@@ -50,8 +50,14 @@ final class OpenedPlan private (session: SparkSession) {
   /**
    * @param mayMove whether rows may come in other partitions and another order than their table has them in
    * @param isJoined whether there is a join above
+   * @param unread the columns that a projection above drops. A reader of text may skip a row for a bad value in any
+   *   column that it is asked for, so these are not stored
    */
-  private def open(plan: LogicalPlan, mayMove: Boolean, isJoined: Boolean): LogicalPlan = plan match {
+  private def open(
+      plan: LogicalPlan,
+      mayMove: Boolean,
+      isJoined: Boolean,
+      unread: AttributeSet = AttributeSet.empty): LogicalPlan = plan match {
     case cube: CubeJoin => openBlock(cube)
     case joins: BroadcastJoins =>
       joins.onAGrid
@@ -60,12 +66,17 @@ final class OpenedPlan private (session: SparkSession) {
         .filter(OpenedPlan.scansOf(_).nonEmpty)
         .getOrElse(joins)
     case _: UnionLoop | _: WithCTE => plan
-    case leaf: LeafNode => if (mayMove) numbered(leaf, leaf.output, isJoined) else leaf
+    case leaf: LeafNode => if (mayMove) numbered(leaf, leaf.output.filterNot(unread.contains), isJoined) else leaf
     case _: Sample => plan.mapChildren(open(_, mayMove = false, isJoined))
     case _ =>
       Option.when(mayMove && isJoined)(plan).flatMap(computed(_, plan.output)).getOrElse {
         val isSure = plan.expressions.forall(_.deterministic)
-        plan.mapChildren(open(_, mayMove && isSure, isJoined || plan.isInstanceOf[Join]))
+        val dropped = plan match {
+          case _: Project => plan.inputSet -- plan.references
+          case _: Filter => unread -- plan.references
+          case _ => AttributeSet.empty
+        }
+        plan.mapChildren(open(_, mayMove && isSure, isJoined || plan.isInstanceOf[Join], dropped))
       }
   }
 
