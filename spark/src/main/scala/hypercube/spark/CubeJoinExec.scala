@@ -2,6 +2,7 @@ package hypercube.spark
 
 import hypercube.spark.codegen.ColumnarRowView
 import hypercube.spark.recognise.{CubeJoin, GroupedOutput, Materialized, MultiJoin, SharedSubplan}
+import hypercube.spark.rules.{BlockExec, EngineExec}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -14,7 +15,8 @@ final case class CubeJoinExec(
     @transient block: MultiJoin,
     totals: Option[GroupedOutput],
     isSingleCell: Boolean)(@transient private val logical: CubeJoin)
-    extends LeafExecNode {
+    extends LeafExecNode
+    with BlockExec {
   @transient private lazy val joined = PreparedJoins.output(session, logical)
 
   override def outputPartitioning: Partitioning = if (isSingleCell) SinglePartition else super.outputPartitioning
@@ -25,7 +27,9 @@ final case class CubeJoinExec(
 }
 
 /** Reads what is [[Materialized]]. */
-final case class MaterializedExec(output: Seq[Attribute], @transient shared: SharedSubplan) extends LeafExecNode {
+final case class MaterializedExec(output: Seq[Attribute], @transient shared: SharedSubplan)
+    extends LeafExecNode
+    with EngineExec {
   override protected def doExecute(): RDD[InternalRow] = {
     val chunks = shared.rows(copied => QueryStatsRegistry.current(session).foreach(_.listener.moved(copied)))
     ColumnarRowView.unpacked(chunks, output)

@@ -6,7 +6,13 @@ import scala.jdk.CollectionConverters._
 import hypercube.core.report.{JoinEstimate, QueryEstimate, ScanEstimate}
 import hypercube.spark.batch.{QueryReducer, ReducedJoin, SingleCellBlock}
 import hypercube.spark.codegen.InputEvaluationException
-import hypercube.spark.driver.{BroadcastExecution, HypercubeConf, JoinProgress, MultiwayJoinExecution}
+import hypercube.spark.driver.{
+  BroadcastExecution,
+  HypercubeConf,
+  HypercubeSettings,
+  JoinProgress,
+  MultiwayJoinExecution
+}
 import hypercube.spark.recognise._
 import hypercube.spark.recognise.scans.OpenedPlan
 import hypercube.spark.rules.RecogniseMultiJoins

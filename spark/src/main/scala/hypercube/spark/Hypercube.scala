@@ -8,7 +8,7 @@ import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{BatchPlan, QueryEstimate, QueryReport}
 import hypercube.spark.batch.{BatchExplainer, QueryReducer}
-import hypercube.spark.driver.DriverRuntime
+import hypercube.spark.driver.{DriverRuntime, HypercubeSettings}
 import hypercube.spark.scope.{QueryScopes, ScopeHandle}
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.{classic, Dataset, SparkSession}

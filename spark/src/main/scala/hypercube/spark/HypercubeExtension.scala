@@ -1,6 +1,7 @@
 package hypercube.spark
 
 import hypercube.spark.inplace.{FuseAggregates, KeepShardsInPlace}
+import hypercube.spark.recognise.PlanOptimizerBarriers
 import hypercube.spark.rings.RingsFunction
 import hypercube.spark.rules._
 import org.apache.spark.sql.SparkSessionExtensions

@@ -2,9 +2,9 @@ package hypercube.spark
 
 import hypercube.spark.batch.{QueryReducer, ReducedPlan, SingleTaskJoinExec, SurvivorScan, SurvivorScanExec}
 import hypercube.spark.codegen.InputEvaluationException
-import hypercube.spark.driver.HypercubeConf
-import hypercube.spark.recognise.{ComparedAggregates, Materialized, StagedPlan}
+import hypercube.spark.driver.{HypercubeConf, HypercubeSettings}
 import hypercube.spark.recognise.scans.OpenedPlan
+import hypercube.spark.recognise.{ComparedAggregates, Materialized, StagedPlan}
 import hypercube.spark.rules.RecogniseMultiJoins
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys

@@ -6,7 +6,7 @@ import scala.collection.mutable
 
 import hypercube.spark.batch.{QueryReducer, ReducedJoin}
 import hypercube.spark.codegen.InputEvaluationException
-import hypercube.spark.driver.{BroadcastExecution, JoinProgress, MultiwayJoinExecution}
+import hypercube.spark.driver.{BroadcastExecution, HypercubeSettings, JoinProgress, MultiwayJoinExecution}
 import hypercube.spark.recognise.{BroadcastBlock, BroadcastJoins, CubeJoin, JoinBlock, MultiJoin, Repeatability}
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import org.apache.spark.rdd.RDD

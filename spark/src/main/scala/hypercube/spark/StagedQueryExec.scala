@@ -7,9 +7,9 @@ import scala.util.control.NonFatal
 import hypercube.core.reduce.ReductionResult
 import hypercube.core.report.JoinException
 import hypercube.spark.batch.{QueryReducer, ReducedPlan}
-import hypercube.spark.recognise.{SharedSubplan, StagedPlan, TableSnapshot}
+import hypercube.spark.driver.HypercubeSettings
 import hypercube.spark.recognise.scans.OpenedPlan
-import hypercube.spark.rules.OptimizerBarrier
+import hypercube.spark.recognise.{OptimizerBarrier, SharedSubplan, StagedPlan, TableSnapshot}
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.rdd.RDD

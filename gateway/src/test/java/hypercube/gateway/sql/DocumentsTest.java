@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.SessionSettingsGuard;
 import hypercube.gateway.access.UserRole;
-import hypercube.spark.HypercubeSettings;
+import hypercube.spark.driver.HypercubeSettings;
 import hypercube.store.catalog.VersionCatalog;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,7 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.rules.{OptimizerBarrier, RecogniseMultiJoins}
+import hypercube.spark.recognise.OptimizerBarrier
+import hypercube.spark.rules.RecogniseMultiJoins
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 

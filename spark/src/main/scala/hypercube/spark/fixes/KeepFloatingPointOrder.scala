@@ -1,10 +1,10 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.HypercubeSettings
 import hypercube.spark.codegen.WordTypes
+import hypercube.spark.driver.HypercubeSettings
 import hypercube.spark.recognise.Rounded
-import org.apache.spark.sql.catalyst.expressions.{Add, Expression, Multiply}
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
+import org.apache.spark.sql.catalyst.expressions.{Add, Expression, Multiply}
 import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.BINARY_ARITHMETIC

@@ -1,7 +1,8 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.HypercubeSettings
-import hypercube.spark.rules.{KeepOrderUnderLimit, PhysicalPlans, PlanOptimizerBarriers}
+import hypercube.spark.driver.HypercubeSettings
+import hypercube.spark.recognise.PlanOptimizerBarriers
+import hypercube.spark.rules.{KeepOrderUnderLimit, PhysicalPlans}
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.PlanInternals

@@ -1,6 +1,5 @@
 package hypercube.spark.recognise
 
-import hypercube.spark.rules.{OptimizerBarrier, SubplanCopy}
 import org.apache.spark.NarrowDependency
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions._

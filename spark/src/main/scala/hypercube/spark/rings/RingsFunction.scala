@@ -2,15 +2,21 @@ package hypercube.spark.rings
 
 import java.math.BigDecimal
 
-import hypercube.spark.recognise.Repeatability
-import hypercube.spark.rules.SubplanCopy
+import hypercube.spark.recognise.{Repeatability, SubplanCopy}
 import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.FunctionIdentifier
 import org.apache.spark.sql.catalyst.analysis.{caseInsensitiveResolution, UnresolvedRelation}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.parser.CatalystSqlParser
-import org.apache.spark.sql.catalyst.plans.logical.{CTERelationDef, CTERelationRef, FunctionSignature, InputParameter}
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, NamedParametersSupport, WithCTE}
+import org.apache.spark.sql.catalyst.plans.logical.{
+  CTERelationDef,
+  CTERelationRef,
+  FunctionSignature,
+  InputParameter,
+  LogicalPlan,
+  NamedParametersSupport,
+  WithCTE
+}
 import org.apache.spark.sql.catalyst.trees.TreePattern
 import org.apache.spark.sql.catalyst.util.quoteIdentifier
 import org.apache.spark.sql.hypercube.PlanInternals

@@ -1,33 +1,12 @@
 package hypercube.spark.rules
 
-import hypercube.spark.recognise.{CubeJoin, FlattenedJoins}
 import hypercube.spark.recognise.Repeatability.{isChoice, makesAChoice}
-import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeSet, ExpressionSet, SubqueryExpression}
+import hypercube.spark.recognise.{CubeJoin, FlattenedJoins, SubplanCopy}
 import org.apache.spark.sql.catalyst.optimizer.{RemoveNoopOperators, RemoveRedundantAliases}
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, UnaryNode}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.hypercube.PlanInternals
-
-/**
- * One of several copies of a subplan that must all give the same rows. No filter or projection passes it, so the copies
- * stay alike until [[MaterializeCopiedSubplans]] replaces them.
- *
- * @param identity is the same for all those copies
- */
-private[spark] final case class SubplanCopy(child: LogicalPlan)(val identity: AnyRef) extends UnaryNode {
-  override def output: Seq[Attribute] = child.output
-
-  override def references: AttributeSet = child.outputSet
-
-  /** Spark would infer from a subquery in here a filter outside, where the subquery would choose anew. */
-  override protected lazy val validConstraints: ExpressionSet =
-    child.constraints.filterNot(SubqueryExpression.hasSubquery)
-
-  override protected def otherCopyArgs: Seq[AnyRef] = Seq(identity)
-
-  override protected def withNewChildInternal(other: LogicalPlan): LogicalPlan = SubplanCopy(other)(identity)
-}
 
 /**
  * In a query that has a block, marks the copies that Spark's optimiser makes of an arbitrary choice, such as a LIMIT

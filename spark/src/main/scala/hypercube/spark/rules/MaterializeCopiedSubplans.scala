@@ -3,8 +3,16 @@ package hypercube.spark.rules
 import scala.annotation.tailrec
 import scala.collection.mutable
 
-import hypercube.spark.recognise.{CubeJoin, FlattenedJoins, Materialized, PlanEquivalence, SharedSubplan}
 import hypercube.spark.recognise.Repeatability.makesAChoice
+import hypercube.spark.recognise.{
+  CubeJoin,
+  FlattenedJoins,
+  Materialized,
+  OptimizerBarrier,
+  PlanEquivalence,
+  SharedSubplan,
+  SubplanCopy
+}
 import hypercube.spark.rules.MarkCopiedSubplans.{markingChoices, normalised, unmarking}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.planning.PhysicalOperation

@@ -1,12 +1,17 @@
 package hypercube.spark.rules
 
 import hypercube.spark.batch.SurvivorScanExec
-import hypercube.spark.{CubeJoinExec, MaterializedExec}
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.adaptive.AdaptiveSparkPlanHelper
 import org.apache.spark.sql.execution.exchange.ReusedExchangeExec
 import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
+
+/** A physical operator of ours. */
+trait EngineExec
+
+/** One that runs a block, whose rows are costly to read twice. */
+trait BlockExec extends EngineExec
 
 /** What the rules over physical plans have in common. */
 private[spark] object PhysicalPlans extends AdaptiveSparkPlanHelper {
@@ -20,7 +25,7 @@ private[spark] object PhysicalPlans extends AdaptiveSparkPlanHelper {
   /** Whether any of the plan's rows come from one of our operators, in this stage or an earlier one. */
   def readsOurOperators(plan: SparkPlan): Boolean = find(plan) {
     case reused: ReusedExchangeExec => readsOurOperators(reused.child)
-    case _: CubeJoinExec | _: MaterializedExec | _: SurvivorScanExec => true
+    case _: EngineExec | _: SurvivorScanExec => true
     case _ => false
   }.nonEmpty
 }

@@ -1,7 +1,6 @@
 package hypercube.spark.rules
 
-import hypercube.spark.HypercubeSettings
-import hypercube.spark.driver.{BroadcastExecution, DriverRuntime}
+import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeSettings}
 import hypercube.spark.recognise._
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.expressions._

@@ -3,7 +3,7 @@ package hypercube.spark.rules
 import scala.collection.mutable
 import scala.util.Try
 
-import hypercube.spark.recognise.{CubeJoin, PlanEquivalence}
+import hypercube.spark.recognise.{CubeJoin, OptimizerBarrier, PlanEquivalence}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule

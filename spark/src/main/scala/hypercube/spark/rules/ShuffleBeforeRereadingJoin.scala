@@ -1,6 +1,5 @@
 package hypercube.spark.rules
 
-import hypercube.spark.CubeJoinExec
 import org.apache.spark.sql.catalyst.expressions.{Literal, RowOrdering}
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning, SinglePartition}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -37,11 +36,11 @@ private[spark] object ShuffleBeforeRereadingJoin extends Rule[SparkPlan] {
 
   private def isCubeOutput(plan: SparkPlan): Boolean = plan match {
     case _: ProjectExec | _: FilterExec | _: LocalLimitExec => isCubeOutput(plan.children.head)
-    case _ => plan.isInstanceOf[CubeJoinExec]
+    case _ => plan.isInstanceOf[BlockExec]
   }
 
   private def streamsFromCube(plan: SparkPlan): Boolean = plan match {
-    case _: CubeJoinExec => true
+    case _: BlockExec => true
     case _: Exchange => false
     case _ => plan.children.exists(streamsFromCube)
   }

@@ -3,7 +3,7 @@ package hypercube.spark.recognise.scans
 import scala.collection.mutable
 
 import hypercube.spark.recognise.FlattenedJoins.{conjuncts, isPlain, substitute}
-import hypercube.spark.rules.OptimizerBarrier
+import hypercube.spark.recognise.OptimizerBarrier
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.plans._

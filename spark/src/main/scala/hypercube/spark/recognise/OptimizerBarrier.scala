@@ -1,4 +1,4 @@
-package hypercube.spark.rules
+package hypercube.spark.recognise
 
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, UnaryNode}

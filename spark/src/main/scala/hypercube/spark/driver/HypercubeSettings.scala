@@ -1,10 +1,9 @@
-package hypercube.spark
+package hypercube.spark.driver
 
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.plan.OptimizerFeatures
 import hypercube.core.tile.TileBlockHeader
-import hypercube.spark.driver.HypercubeConf
 import org.apache.spark.sql.internal.SQLConf
 
 final case class HypercubeSetting(name: String, defaultValue: String, doc: String) {
