@@ -276,8 +276,8 @@ That at `778827a` had 4 failures in 9,750 queries from seed 7,100,000, and that 
 
 An error in announcing a case's own query to its batch used to be ignored. It is now judged like any other, since a night would fail the query for it.
 
-**One wrong answer is open.** With those mends, at `545fd4a`, 4,000 more ran from seed 7,300,000. 3,994 agreed, stock Spark failed too in 5, and seed 7303031 lost a row.
+**One wrong answer was Spark's.** With those mends, at `545fd4a`, 4,000 more ran from seed 7,300,000. 3,994 agreed, stock Spark failed too in 5, and seed 7303031 lost a row.
 Stock Spark's answer is wrong too, and so is that of `c547c4c`. The query is a UNION ALL of two FULL JOINs, each with an INTERSECT ALL over the same window. It is right with
 `spark.sql.unionOutputPartitioning=false`, and also with `spark.sql.exchange.reuse=false`. So Spark probably counts on a union's partitioning and loses it when it reuses an exchange.
-We have not turned either off, since what that would cost a reduced plan with unions is not measured. In that run 60 queries ran again unreduced after an error. They were not
+The gateway and the embedded engine now turn the first off, and a reduced plan keeps its unions in one task by itself. In that run 60 queries ran again unreduced after an error. They were not
 examined one by one, and the grammar draws failing casts on purpose.

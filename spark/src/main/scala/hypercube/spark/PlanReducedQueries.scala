@@ -12,7 +12,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources.WriteFiles
-import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
+import org.apache.spark.sql.execution.{CoalesceExec, SparkPlan, SparkStrategy, UnionExec}
 import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
@@ -27,6 +27,7 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
       Seq(ReducedQueryExec(query.output, overSurvivors, query.reduced.mayRaiseFalsely)(query))
     case query: StagedQuery => Seq(StagedQueryExec(query.output)(query))
     case scan: SurvivorScan => Seq(SurvivorScanExec(scan.output, scan.rows, scan.partitioning))
+    case union: Union if SurvivorScan.isOneTask(union) => Seq(CoalesceExec(1, UnionExec(union.children.map(planLater))))
     case ExtractEquiJoinKeys(kind, leftKeys, rightKeys, others, _, left, right, JoinHint.NONE)
         if SurvivorScan.isOneTask(plan) && leftKeys.forall(key => UnsafeRowUtils.isBinaryStable(key.dataType)) =>
       Seq(SingleTaskJoinExec(leftKeys, rightKeys, kind, others, planLater(left), planLater(right)))

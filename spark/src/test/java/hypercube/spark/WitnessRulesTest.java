@@ -73,6 +73,23 @@ class WitnessRulesTest {
         assertEquals(List.of(), scans(FROM_THE_SEED.formatted(hop)));
     }
 
+    /** Our own drivers keep Spark from telling how a union is partitioned. */
+    @Test
+    void aUnionOfFewSurvivorsNeedsNoExchange() {
+        var sql = """
+                SELECT src, count(*) FROM (SELECT src FROM pay UNION ALL SELECT src FROM cash)
+                WHERE src IN (SELECT dst FROM seed) GROUP BY src""";
+        var query = spark.sql(sql);
+        spark.conf().set("spark.sql.unionOutputPartitioning", false);
+        try {
+            Outcome.of(spark, () -> query).assertAnswer(Outcome.pairwise(spark, sql));
+        } finally {
+            spark.conf().unset("spark.sql.unionOutputPartitioning");
+        }
+        var plan = query.queryExecution().executedPlan().toString();
+        assertTrue(plan.contains("Coalesce") && !plan.contains("Exchange"), plan);
+    }
+
     @Test
     void aScalarSubqueryFiltersBeforeTheReduction() {
         var sql = "SELECT * FROM seed s JOIN pay p ON p.src = s.dst WHERE p.at > (SELECT max(at) FROM cash) - 100";
