@@ -49,6 +49,17 @@ class ReducedQueriesTest {
         reduced(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
     }
 
+    /** Each would take a page of memory, however few rows it has. */
+    @Test
+    void oneTaskIsNotGivenMoreHashJoinsThanItHasPages() {
+        var sql = new StringBuilder(COUNT);
+        for (int join = 0; join < 30; join++) {
+            sql.append(" ANTI JOIN t u%1$d ON u%1$d.src = a.dst AND u%1$d.id = %1$d".formatted(join));
+        }
+        var spark = batch(LocalSpark.session(Map.of("spark.hypercube.eager", true)), sql.toString());
+        assertEquals(0, reduced(spark, sql.toString()).singleCells());
+    }
+
     @Test
     void filtersThatAddDoublesInAnotherOrderAreNotShared() {
         var none = COUNT + " WHERE a.large + a.small + a.opposite > 0.5";

@@ -25,6 +25,8 @@ public final class DriverSettings {
             // A scan prefers a machine that has its file, and does not wait for one.
             Map.entry("spark.locality.wait.node", "0"),
             Map.entry("spark.locality.wait.rack", "0"),
+            // One task may run dozens of hash joins over a few survivors, and each takes a whole page.
+            Map.entry("spark.buffer.pageSize", "4m"),
             // Sessions share a class loader, and so the code that Spark has generated.
             Map.entry("spark.sql.artifact.isolation.enabled", "false"),
             // A night's queries have much of that code in common, and Spark's cache of 100 classes would forget it at

@@ -137,7 +137,8 @@ private[spark] final class QueryReducer(
     listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
     val survivors = new Survivors(runtime, planner, reduction, run)
     scope.hold(survivors.lease)
-    val placement = new SurvivorPlacement(planner, run.result, singleCellBytes)
+    val cellBytes = if (TaskPages.suffice(opened, runtime)) singleCellBytes else -1
+    val placement = new SurvivorPlacement(planner, run.result, cellBytes)
     // A grid that reads the tables can fold their uses together, and loses nothing with the layout.
     val mayFold = opened.exists(PartialFunction.cond(_) { case open: OpenBlock => open.cube.block.sharesSources })
     if (!isWanted(run.result)) {
