@@ -56,7 +56,7 @@ Someone who had written none of this read it for wrong answers, and tried about 
 | A lookup in a small CSV file lost rows that had a bad value in a column that the query did not read | All the file's columns were stored | Only those that are read |
 | An error from a branch that no row reaches | A scalar subquery's value made the branch a constant, which was folded | The subquery is then left to Spark |
 
-Bounds, time zones, the merging of partial tuples, the order of results, writes and cached Datasets gave none. The dictionaries were only read, and everything ran in one process.
+Bounds, time zones, the merging of partial tuples, the dictionaries, the order of results, writes and cached Datasets gave none. Everything ran in one process, on small tables.
 
 ## Wrong guesses
 
