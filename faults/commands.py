@@ -14,6 +14,7 @@ from pathlib import Path
 
 import cancellation
 import catalogue
+import layered
 import layouts
 import ledger
 import nemesis
@@ -68,6 +69,10 @@ def parser():
     options.add_argument("--faults", type=int, default=24, help="how many (default: 24, each kind in each phase)")
     options.add_argument("--seconds", type=float, default=float("inf"), help="start no fault after this long")
     options.add_argument("--kinds", nargs="+", choices=catalogue.KINDS, metavar="KIND", default=layouts.KINDS)
+    options = command(layered_, clients, lab)
+    options.add_argument("--faults", type=int, default=24, help="how many (default: 24, each kind in each phase)")
+    options.add_argument("--seconds", type=float, default=float("inf"), help="start no fault after this long")
+    options.add_argument("--kinds", nargs="+", choices=catalogue.KINDS, metavar="KIND", default=layered.KINDS)
     options = command(record, clients)
     options.add_argument("--gateways", nargs="+", required=True, metavar="HOST:PORT")
     options.add_argument("--seconds", type=float, required=True)
@@ -91,6 +96,11 @@ def strike(options):
 def layouts_(options):
     """As strike, but with one night after another, and faults aimed at their layouts, passes and rounds."""
     return break_and_check(options, options.kinds, layouts.NightTraffic, layouts.LayoutNemesis, layouts.schedule)
+
+
+def layered_(options):
+    """As layouts, but with unions, windows, stages, and joins and groups that run in place."""
+    return break_and_check(options, options.kinds, layered.LayeredTraffic, layouts.LayoutNemesis, layouts.schedule)
 
 
 def break_and_check(options, wanted, clients, new_nemesis, schedule):

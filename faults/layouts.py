@@ -64,12 +64,14 @@ class NightTraffic(Traffic):
         self._night(name, names, shards=SHARDS, cellMemory=self._memory(name), **next(self._styles))
 
     def _follow_night(self, dice):
-        name, version = dice.choice(sorted(workload.SELECTIVE)), None
-        with contextlib.suppress(OSError, ValueError):
-            summary = self.recorder.folder / "results" / str(self._latest_night) / "night.json"
-            version = json.loads(summary.read_text())["version"]
+        name, version = dice.choice(sorted(workload.SELECTIVE)), self._night_version()
         dice.choice((self.connect, self.connect, self.command_line)).query(name, version)
         self._stop.wait(1)
+
+    def _night_version(self):
+        with contextlib.suppress(OSError, ValueError):
+            summary = self.recorder.folder / "results" / str(self._latest_night) / "night.json"
+            return json.loads(summary.read_text())["version"]
 
 
 class LayoutNemesis(nemesis.Nemesis):

@@ -35,6 +35,12 @@ SELECTIVE = {
     for name, text in read_queries("queries/selective").items()
     for number in range(8)
 }
+# These have unions, windows, groups and lookups between their hops and their tables, or join a large table to small ones.
+LAYERED = {
+    f"{name}-{number}": text.replace(":n", str(number))
+    for name, text in read_queries("queries/layered").items()
+    for number in range(2)
+}
 OUTLINES = {
     "union": Outline(blocks=2),
     "fed": Outline(blocks=2, rounds=2),
@@ -92,7 +98,7 @@ CONTENTS = """
 
 
 def sql(name):
-    return CONTENTS if name == "contents" else (QUERIES | KIN | COMPOUND | SELECTIVE)[name]
+    return CONTENTS if name == "contents" else (QUERIES | KIN | COMPOUND | SELECTIVE | LAYERED)[name]
 
 
 def outline(name):

@@ -37,13 +37,14 @@ class CommandLine:
             request.reply = self._run(request, "versions")
         return request
 
-    def query(self, name, version=None, workers=None, url=None, memory=None):
-        sent = dict(name=name, version=version, workers=workers, url=url, memory=memory)
+    def query(self, name, version=None, workers=None, url=None, memory=None, **settings):
+        sent = dict(name=name, version=version, workers=workers, url=url, memory=memory, **settings)
         with self.recorder.request("query", self.name, **sent) as request:
             options = ["--out", url or self.recorder.folder / "results" / request.id]
             options += ["--version", version] if version else []
             options += ["--workers", workers] if workers else []
-            request.reply = self._run(request, "query", *options, *setting(cellMemory=memory), "--", workload.sql(name))
+            options += setting(cellMemory=memory, **settings)
+            request.reply = self._run(request, "query", *options, "--", workload.sql(name))
         return request
 
     def night(self, name, queries, **settings):

@@ -94,9 +94,9 @@ class Connect:
         """Has the store collect what crashed loads left behind, but keep every version."""
         return self._request("tidy", lambda spark, _: {"expired": len(call(spark, "expire", keep=1_000_000))})
 
-    def query(self, name, version=None, workers=None, url=None, memory=None):
+    def query(self, name, version=None, workers=None, url=None, memory=None, **settings):
         def send(spark, request):
-            for setting, value in (("version", version), ("workers", workers), ("cellMemory", memory)):
+            for setting, value in dict(version=version, workers=workers, cellMemory=memory, **settings).items():
                 if value:
                     spark.conf.set(f"spark.hypercube.{setting}", str(value))
             if url:
@@ -108,7 +108,8 @@ class Connect:
             except Exception as error:
                 return {"report": None, "notes": str(error)[:2000]}
 
-        return self._request("query", send, name=name, version=version, workers=workers, url=url, memory=memory)
+        sent = dict(name=name, version=version, workers=workers, url=url, memory=memory, **settings)
+        return self._request("query", send, **sent)
 
     def fetch(self, query):
         """Copies to the record whatever the cluster has published at the query's URL."""
