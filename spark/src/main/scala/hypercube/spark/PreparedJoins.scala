@@ -4,7 +4,7 @@ import java.util.concurrent.locks.ReentrantLock
 
 import scala.collection.mutable
 
-import hypercube.spark.batch.{QueryReducer, ReducedJoin}
+import hypercube.spark.batch.{GridBlock, QueryReducer, ReducedJoin}
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.driver.{BroadcastExecution, HypercubeSettings, JoinProgress, MultiwayJoinExecution}
 import hypercube.spark.recognise.{BroadcastBlock, BroadcastJoins, CubeJoin, JoinBlock, MultiJoin, Repeatability}
@@ -131,8 +131,13 @@ private object PreparedJoins {
     } catch {
       case error @ InputEvaluationException() =>
         listener.forget(progress)
-        val leaveToSpark = fallback.after(error)
-        () => cube.fallback(session, leaveToSpark).executedPlan.execute()
+        cube.block match {
+          // The query then runs as it was written, and keeps the estimate that Spark's joins would not have.
+          case grid: GridBlock if grid.cutsGroups => () => throw error
+          case _ =>
+            val leaveToSpark = fallback.after(error)
+            () => cube.fallback(session, leaveToSpark).executedPlan.execute()
+        }
     }
   }
 }

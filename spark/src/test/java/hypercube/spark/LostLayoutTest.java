@@ -159,6 +159,24 @@ class LostLayoutTest {
         assertTrue(outcome.assertAnswer(answer).report().layoutRows() > 0);
     }
 
+    /** No executor is lost here. Each account pays twice, but the payees' partitions bring in single payments. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anErrorFromAPartOfAGroupCostsNeitherTheReserveNorTheEstimate(boolean inOneCell) {
+        chooseWay(inOneCell);
+        Snapshots.hold(spark.sql("SELECT id, id DIV 2 AS src, id % 401 AS dst FROM range(2000)"), 2)
+                .createOrReplaceTempView("pay");
+        var sql = """
+                SELECT * FROM pay a JOIN (
+                    SELECT *, 1 / (count(*) OVER (PARTITION BY src) - 1) AS share
+                    FROM (SELECT *, count(*) OVER (PARTITION BY dst) AS receipts FROM pay) WHERE receipts > 0) b
+                ON b.src = a.dst WHERE a.id = 7""";
+        var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        var plan = outcome.report().estimate().text();
+        assertTrue(plan.contains("its plan over the survivors raised an error"), plan);
+        assertTrue(outcome.accuracy() <= 1.1, outcome.report().shuffledRows() + " rows after " + plan);
+    }
+
     private void chooseWay(boolean inOneCell) {
         spark.conf().set("spark.hypercube.eager", true);
         spark.conf().set("spark.hypercube.workers", inOneCell ? 0 : 12);

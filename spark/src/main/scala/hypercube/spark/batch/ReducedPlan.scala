@@ -26,12 +26,13 @@ private object ReducedPlan {
       survivors: Survivors,
       placement: SurvivorPlacement,
       broadcasts: Option[BroadcastPlanner]): ReducedPlan = {
-    val rewriter = new Rewriter(survivors, placement, broadcasts)
+    val rewriter = new Rewriter(cutsGroups, survivors, placement, broadcasts)
     val cells = opened.collect { case block: OpenBlock if placement.isSingleCell(block) => block }
     ReducedPlan(rewriter.closed(opened, None), survivors, cutsGroups || cells.exists(rewriter.mayFailEarly))
   }
 
   private final class Rewriter(
+      cutsGroups: Boolean,
       survivors: Survivors,
       placement: SurvivorPlacement,
       broadcasts: Option[BroadcastPlanner]) {
@@ -108,7 +109,7 @@ private object ReducedPlan {
             case (scan: NumberedScan, source) if placement.atomOf.contains(scan.number) =>
               source -> survivors.byShard(placement.atomOf(scan.number))
           }
-          new GridBlock(open.block, sources, direct.toMap)
+          new GridBlock(open.block, sources, direct.toMap, cutsGroups)
       }
     }
 

@@ -21,8 +21,13 @@ private final class SingleCellLedger(estimate: JoinEstimate, survivors: Survivor
   /** If a task's own failures use up the reserve, the first of them says more than that. */
   private val failures = mutable.Map.empty[Long, Array[Byte]]
 
+  /** Spark runs a task again whatever its error. One that is in the data would come again, so no row moves for it. */
+  private val dataErrors = mutable.Map.empty[Long, Array[Byte]]
+
   override def answer(request: DriverRequest): Any = synchronized {
     request match {
+      case DriverRequest.ChargeSurvivors(_, reader) if mayBeLost && dataErrors.contains(reader) =>
+        FailureReply(dataErrors(reader))
       case DriverRequest.ChargeSurvivors(rows, reader) =>
         if (!mayBeLost || chargedRows(reader) + rows <= 1.5 * estimate.rows) chargedRows(reader) += rows
         else {
@@ -30,7 +35,9 @@ private final class SingleCellLedger(estimate: JoinEstimate, survivors: Survivor
           FailureReply(failures.getOrElse(reader, MessageSerializer.write(new RetryBudgetExhaustedException(reason))))
         }
       case DriverRequest.CellFetched(bytes) => shuffledBytes += bytes
-      case DriverRequest.CellFailed(reader, cause) => failures.getOrElseUpdate(reader, cause); ()
+      case DriverRequest.CellFailed(reader, cause, isInTheData) =>
+        (if (isInTheData) dataErrors else failures).getOrElseUpdate(reader, cause)
+        ()
       case other => throw new IllegalArgumentException(s"$other is not for a single cell")
     }
   }

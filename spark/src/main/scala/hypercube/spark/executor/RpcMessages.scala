@@ -58,7 +58,7 @@ object DriverRequest {
   /** Asks leave to fetch an atom's rows for a single cell. A task and any task that redoes it are the same reader. */
   final case class ChargeSurvivors(rows: Long, reader: Long) extends DriverRequest
   final case class CellFetched(bytes: Long) extends DriverRequest
-  final case class CellFailed(reader: Long, cause: Array[Byte]) extends DriverRequest
+  final case class CellFailed(reader: Long, cause: Array[Byte], isInTheData: Boolean) extends DriverRequest
 
   /** Asks leave for an executor to hold a broadcast block's small inputs. Answered with whether it may. */
   final case class ChargeBroadcast(executor: String, stage: Int, task: Long) extends DriverRequest

@@ -9,6 +9,7 @@ import scala.util.{Failure, Success, Try}
 
 import hypercube.core.layout.KeySelection
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
+import hypercube.spark.codegen.InputEvaluationException
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.hypercube.{PeerAddress, SparkSchedulerState}
@@ -27,7 +28,8 @@ final case class CellAccount(ledger: Int, execution: Option[String], rows: Long)
     val reader = JoinTask.reader(task, execution)
     runtime.ask[Any](ledger, DriverRequest.ChargeSurvivors(rows, reader))
     task.addTaskFailureListener { (_: TaskContext, cause: Throwable) =>
-      Try(runtime.ask[Any](ledger, DriverRequest.CellFailed(reader, MessageSerializer.write(cause))))
+      val isInTheData = InputEvaluationException.unapply(cause)
+      Try(runtime.ask[Any](ledger, DriverRequest.CellFailed(reader, MessageSerializer.write(cause), isInTheData)))
       ()
     }
   }
