@@ -100,7 +100,7 @@ def layouts_(options):
 
 def layered_(options):
     """As layouts, but with unions, windows, stages, and joins and groups that run in place."""
-    return break_and_check(options, options.kinds, layered.LayeredTraffic, layouts.LayoutNemesis, layouts.schedule)
+    return break_and_check(options, options.kinds, layered.LayeredTraffic, layered.LayeredNemesis, layouts.schedule)
 
 
 def break_and_check(options, wanted, clients, new_nemesis, schedule):

@@ -52,6 +52,10 @@ OUTLINES = {
     "unlisted": Outline(left_to_spark=("LEFT ANTI",)),
     "large": Outline(left_to_spark=("LEFT OUTER",)),
     "newest": Outline(left_to_spark=("LEFT OUTER",)),
+    "habits": Outline(left_to_spark=("LEFT ANTI", "LEFT OUTER")),
+    "trace": Outline(blocks=2, rounds=2),
+    "totals": Outline(blocks=0, rounds=0),
+    "bursts": Outline(blocks=0, rounds=0),
 }
 # Queries that differ only in a constant, which a night may start from one covering query.
 KIN = {

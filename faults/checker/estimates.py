@@ -65,10 +65,18 @@ def block_estimates(report):
     return [block["estimated_rows"] for block in report["blocks"]]
 
 
+def ran_again(report):
+    return "its plan over the survivors raised an error" in str(report)
+
+
+def has_join(name):
+    return name != "contents" and workload.outline(name).blocks > 0
+
+
 def reported_joins(history):
     """Each complete query that has a join, with its report."""
     for query in history.of("query"):
-        if query.complete and query.reply.get("report") and query.sent["name"] != "contents":
+        if query.complete and query.reply.get("report") and has_join(query.sent["name"]):
             yield query, query.reply["report"]
 
 
@@ -154,7 +162,9 @@ def each_block_is_one_counted_round(case):
         report, expected = answer.report, workload.outline(answer.name)
         estimates, shuffled = block_estimates(report), [ledger["shuffled_rows"] for ledger in report["ledgers"]]
         left_to_spark = tuple(sorted(join.partition(" JOIN")[0] for join in report["fallbacks"]))
-        if (found := workload.Outline(len(estimates), report["shuffle_rounds"], left_to_spark)) != expected:
+        # A single cell that met a false error has moved its rows, and stays in the report beside the block's next run.
+        given_up = ran_again(report) and "one task joins them all" in str(report["blocks"][0])
+        if (found := workload.Outline(len(estimates) - given_up, report["shuffle_rounds"], left_to_spark)) != expected:
             yield f"{answer.label} ran as {found}, not as {expected}: {report['fallbacks']}"
         if report["left_out"] or sum(estimates) != report["estimated_rows"]:
             yield f"{answer.label} estimated {report['estimated_rows']} for {estimates}, without {report['left_out']}"

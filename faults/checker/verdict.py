@@ -5,7 +5,7 @@ import dataclasses
 import re
 
 import workload
-from checker import answers, estimates, leftovers, loads, service
+from checker import answers, estimates, leftovers, loads, paths, service
 from checker.oracle import Oracle
 from checker.versions import Versions
 from history import History
@@ -44,6 +44,7 @@ def announce(folders):
                 print(f"VIOLATION in {folder.name}, {name}: {finding}")
     print_coverage(histories)
     print_reductions(results)
+    paths.print_taken(histories, results)
     print(f"{len(results)} results compared with DuckDB's\n")
     for check in CHECKS:
         name = check.__name__

@@ -1,0 +1,76 @@
+"""Which of the engine's paths the layered queries have taken, by their reports, and how often under a fault."""
+
+import workload
+from checker import answers, estimates
+
+
+def says(words):
+    return lambda name, report: words in str(report)
+
+
+def thins(query, remark=""):
+    """The query's scans that have this remark have all lost most of their rows."""
+
+    def test(name, report):
+        scans = [scan for scan in report["scans"] if remark in scan["remark"]]
+        return name == query and scans and 2 * sum(one["rows"] for one in scans) < sum(one["filtered_rows"] for one in scans)
+
+    return test
+
+
+def is_stored(name, report):
+    """The second copy of the result is all that this query's single cell moves outside its estimate."""
+    return name == "stored" and report["scans"] and report["other_rows"] == report["result_rows"]
+
+
+def groups_in_place(name, report):
+    """An exchange would move nearly all the rows that are grouped."""
+    return name == "totals" and report["scans"] and 2 * report["other_rows"] < report["scans"][0]["rows"]
+
+
+def has_table(name, report):
+    return any(scan["table"].startswith("computed") for scan in report["scans"])
+
+
+def lost_its_table(name, report):
+    return has_table(name, report) and "The layout was lost" in str(report)
+
+
+PATHS = {
+    "reduced through a union": thins("rails"),
+    "reduced through windows and lookups": thins("habits", "looked up"),
+    "stored its result": is_stored,
+    "ran again after a false error": lambda name, report: estimates.ran_again(report),
+    "had a stage as a temporary table": has_table,
+    "    and lost the layout": lost_its_table,
+    "left its largest input in place": says("stays where it is"),
+    "had its groups and windows in place": groups_in_place,
+    "had a quorum counted in the shards": thins("bursts"),
+}
+MAPPED = "read a layout in mapped files"
+
+
+def runs(history):
+    """By the folder of its result, when each query began and ended, and whether it asked for a mapped layout."""
+    results, nights = history.folder / "results", answers.nights(history)
+    for query in history.of("query"):
+        yield results / query.id, (query.began, query.ended, False)
+    for label, began, ended, _ in estimates.night_runs(history):
+        yield results / label, (began, ended, "layoutMemory" in nights[label.partition("/")[0]][0].sent)
+
+
+def print_taken(histories, results):
+    """A copy repeats the report of its original, and is not counted."""
+    known = {folder: (history, *run) for history in histories for folder, run in runs(history)}
+    struck = {path: [] for path in (*PATHS, MAPPED)}
+    for one in results:
+        if one.name in workload.LAYERED and one.report and "copied_from" not in one.report and one.folder in known:
+            history, began, ended, is_mapped = known[one.folder]
+            taken = [path for path, test in PATHS.items() if test(one.name.partition("-")[0], one.report)]
+            for path in taken + [MAPPED] * bool(is_mapped and one.report["scans"]):
+                struck[path].append(any(fault.evidence and began <= fault.struck <= ended for fault in history.faults))
+    if any(struck.values()):
+        print(f"\n{'A layered query':40}{'results':>8}{'struck while it ran':>21}")
+        for path, ones in struck.items():
+            print(f"{path:40}{len(ones):8}{sum(ones):21}")
+        print()
