@@ -174,6 +174,7 @@ class LostLayoutTest {
         var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
         var plan = outcome.report().estimate().text();
         assertTrue(plan.contains("its plan over the survivors raised an error"), plan);
+        assertEquals(inOneCell, plan.contains("with a further estimate"), plan);
         assertTrue(outcome.accuracy() <= 1.1, outcome.report().shuffledRows() + " rows after " + plan);
     }
 

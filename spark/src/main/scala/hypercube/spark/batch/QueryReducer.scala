@@ -146,12 +146,14 @@ private[spark] final class QueryReducer(
       Left(None)
     } else if (!mayFold || placement.gathersAll || covering.isDefined || conf.features.eager ||
       run.result.rows < QueryReducer.WorthReadingSurvivors * run.result.filteredRows) {
-      val notes = lost.toSeq ++ built ++ tables.notes ++ covering.map(QueryReducer.describe(_, run.ofCover)) :+
-        s"Semi-joins over the layout ${QueryReducer.describe(run.result)}."
+      val broadcasts = BroadcastExecution.planner(runtime, conf, session.sessionState.conf)
+      val reduced = ReducedPlan.of(opened, planner.graph.cutsGroups, survivors, placement, broadcasts)
+      val notes = lost.toSeq ++ built ++ tables.notes ++ covering.map(QueryReducer.describe(_, run.ofCover)) ++
+        Seq(s"Semi-joins over the layout ${QueryReducer.describe(run.result)}.") ++
+        Option.when(reduced.mayRaiseFalsely)(QueryReducer.MayRunAgain)
       progress.left(new ScanRemarks(planner.graph, planner.atoms, plan).of(run.result))
       progress.reduced(run.result.filterBytes, run.result.passes, (System.nanoTime - start) / 1000000, notes)
-      val broadcasts = BroadcastExecution.planner(runtime, conf, session.sessionState.conf)
-      Right(ReducedPlan.of(opened, planner.graph.cutsGroups, survivors, placement, broadcasts))
+      Right(reduced)
     } else {
       reduction.release()
       Left(Some(s"semi-joins ${QueryReducer.describe(run.result)}"))
@@ -217,6 +219,9 @@ private[spark] object QueryReducer {
   private val EnoughFraction = 2e-4
   private val MaskedFraction = 5e-3
   private val WorthReadingSurvivors = 0.7
+
+  private val MayRunAgain =
+    "After an error in these rows, the query would run as it was written, with a further estimate."
 
   /** One thread joins this much in about a second. */
   private val SingleCellBytes = 300L << 20
