@@ -19,8 +19,7 @@ def thins(query, remark=""):
 
 
 def is_stored(name, report):
-    """The second copy of the result is all that this query's single cell moves outside its estimate."""
-    return name == "stored" and report["scans"] and report["other_rows"] == report["result_rows"]
+    return estimates.MAY_RUN_AGAIN in str(report) and estimates.RAN_AGAIN not in str(report)
 
 
 def groups_in_place(name, report):
@@ -40,7 +39,7 @@ PATHS = {
     "reduced through a union": thins("rails"),
     "reduced through windows and lookups": thins("habits", "looked up"),
     "stored its result": is_stored,
-    "ran again after a false error": lambda name, report: estimates.ran_again(report),
+    "ran again after a false error": says(estimates.RAN_AGAIN),
     "had a stage as a temporary table": has_table,
     "    and lost the layout": lost_its_table,
     "left its largest input in place": says("stays where it is"),

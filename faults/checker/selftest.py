@@ -10,6 +10,7 @@ from pathlib import Path
 import duckdb
 
 import workload
+from checker import estimates
 from checker.verdict import CHECKS, Case
 from history import Fault, History, Request
 
@@ -352,6 +353,16 @@ class Story(unittest.TestCase):
             with self.subTest(query=query, change=change):
                 self.compound(query).update(change)
                 self.assertBreaks("each_block_is_one_counted_round")
+
+    def test_a_second_run_of_which_the_first_estimate_did_not_warn(self):
+        report = self.compound("ranked")
+        report.update(figures(workload.Outline(blocks=2)))
+        report["blocks"][1]["notes"] = [estimates.RAN_AGAIN]
+        self.sees("compound", ("joining", [100]), ("joining", [100, 2000]))
+        self.assertBreaks("the_estimate_that_is_told_is_the_one_that_binds")
+        self.assertBreaks("each_block_is_one_counted_round")
+        report["blocks"][0]["notes"] = [estimates.MAY_RUN_AGAIN]
+        self.assertFalse(self.broken())
 
     def test_a_block_whose_rows_were_not_counted(self):
         self.shuffles("late", 0)
