@@ -49,6 +49,7 @@ private final case class ReducedQueryExec(
       catch {
         case NonFatal(error) if ExceptionUtils.indexOfType(error, classOf[JoinException]) < 0 =>
           scope.failIfStopped()
+          logInfo("A query's plan over its survivors has failed, so it runs as it was written", error)
           stats.giveUpReducing("its plan over the survivors raised an error")
           PlanInternals.physical(session, logical.written).execute()
       }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The oracle: finds by backtracking, with exact arithmetic, which rows of each atom are in some tuple. A tuple that has an
@@ -35,14 +36,20 @@ final class NeededRows {
         this.needed = new BitSet[plan.atoms().size()];
         this.neighbours = new int[needed.length][];
         Arrays.setAll(filtered, this::filter);
-        Arrays.setAll(
-                neighbours,
-                atom -> plan.links().stream()
-                        .map(link -> link.atoms().stream().map(AtomCopy::atom).toList())
-                        .filter(atoms -> atoms.contains(atom))
-                        .flatMapToInt(atoms -> atoms.stream().mapToInt(Integer::intValue))
-                        .distinct()
-                        .toArray());
+        Arrays.setAll(neighbours, this::neighboursOf);
+    }
+
+    /** Those that share a link with it, or only a bound. */
+    private int[] neighboursOf(int atom) {
+        var linked = plan.links().stream()
+                .map(link -> link.atoms().stream().map(AtomCopy::atom).toList());
+        var bounded = plan.bounds().stream()
+                .map(bound -> List.of(bound.low().atom(), bound.high().atom()));
+        return Stream.concat(linked, bounded)
+                .filter(atoms -> atoms.contains(atom))
+                .flatMapToInt(atoms -> atoms.stream().mapToInt(Integer::intValue))
+                .distinct()
+                .toArray();
     }
 
     /** By atom. What a lookup needs depends on the survivors that were read of its sources. */
@@ -95,7 +102,7 @@ final class NeededRows {
         chosen.set(atom);
         BitSet[] left = candidates.clone();
         for (int other : neighbours[atom]) {
-            if (!chosen.get(other)) {
+            if (!chosen.get(other) && candidates[other] != null) {
                 left[other] = (BitSet) candidates[other].clone();
                 left[other].and(partners.computeIfAbsent(new Pairing(atom, row, other), this::partners));
             }
