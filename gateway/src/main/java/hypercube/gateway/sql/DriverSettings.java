@@ -20,8 +20,6 @@ public final class DriverSettings {
             Map.entry("spark.hadoop.fs.hdfs.impl", VerifiedHdfs.class.getName()),
             // Spark can lose rows when it relies on the partitioning of a union whose exchanges it reuses.
             Map.entry("spark.sql.unionOutputPartitioning", "false"),
-            // One task may hold dozens of small hash tables, and each takes at least a page.
-            Map.entry("spark.buffer.pageSize", "4m"),
             // A final aggregate is small, and must not wait for a slot on a machine that is joining another cell.
             Map.entry("spark.shuffle.reduceLocality.enabled", "false"),
             // A scan prefers a machine that has its file, and does not wait for one.

@@ -81,6 +81,10 @@ final class FileProcedures {
                     | ParentNotDirectoryException
                     | FileSystemException
                     | IllegalArgumentException e) {
+                // HDFS throws a write's failure again on closing, and Java refuses to have it suppress itself.
+                if (e instanceof IllegalArgumentException && e.getCause() instanceof IOException failedWrite) {
+                    throw failedWrite;
+                }
                 throw new CodedException(ErrorCode.BAD_OPTION, "That file cannot be used: " + e.getMessage(), e);
             }
         };
