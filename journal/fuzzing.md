@@ -281,3 +281,90 @@ Stock Spark's answer is wrong too, and so is that of `c547c4c`. The query is a U
 `spark.sql.unionOutputPartitioning=false`, and also with `spark.sql.exchange.reuse=false`. So Spark probably counts on a union's partitioning and loses it when it reuses an exchange.
 The gateway and the embedded engine now turn the first off, and a reduced plan keeps its unions in one task by itself. In that run 60 queries ran again unreduced after an error. They were not
 examined one by one, and the grammar draws failing casts on purpose.
+
+## Layered queries
+
+Once the reduction covered whole plans, a row could be lost below any operator, and the fuzzer's batches had few of those between a hop and its table.
+The nested grammar could not simply be reused: its joins are unselective and its tables tiny, so a reduction would have dropped almost nothing.
+
+    fuzzing/queries layered 1000 100 6           # the first seed, the number of seeds of 120 queries, and the threads
+    fuzzing/queries layered 1000 100 6 3 2       # on 3 executors of 2 cores, one of which is killed under every sixth seed
+
+`Payments` draws tables in which many rows continue an earlier one, with NULLs, duplicates, heavy keys, and string, composite and mixed-width keys.
+Times and amounts lie on round values and one unit to either side. Each of 35 kinds of `Layer` takes and gives the same columns, so they nest in any order.
+`LayeredQueries` puts them under rings, chains, traces and bursts, and `HopBounds` spells the bounds in 39 ways. DuckDB alone decides, and the tables grow between batches.
+Every construct names itself in a comment, so a shrunk failure says what it needs. CI runs one seed on three executors, with a loss.
+
+**It cannot pass by reading everything.** `ReductionCoverage` counts a construct as reduced only if every large scan of its query lost a quarter of its rows, and
+a long run fails if a construct that a reduction should pass never was. On the last two engines below, each construct was reduced in 60 to 2,159 queries.
+7,129 queries had a single cell, 7,048 a grid, and 376 an input that stayed in place. 39 ran while one of 7 executors was killed, and stock Spark failed too in 4.
+
+### The count
+
+The aim was 50,000 queries on the finished engine. **49,060 were run, of which 22,500 on the last two engines below, with no failure**, while it was still changing, on a machine with
+three times more work than cores. A query costs about half a core-second in local mode, and about twice that on a cluster. Runs were stopped by hand, and count to their last line of progress.
+
+| Engine at | First seeds | Queries | Of those, on executors | Wrong answers | Other failures |
+|---|---|--:|--:|--:|---|
+| A draft of `5acfb4e`, and that commit | 200, 300 | 1,470 | 0 | 5 | 1, the grammar's own |
+| `778827a`, `d7d5047`, `a36295b` | 400, 0, 500, 2000 | 12,120 | 4,120 | 0 | 1 invalid plan, 1 failure of stock Spark's that was not yet recognised |
+| `5799dac`, `6475357` | 3000, 4002, 5000, 6000 | 3,500 | 1,000 | 0 | 6 moved less than an estimate |
+| `478c6f5` | 7000, 8004 | 8,750 | 1,250 | 0 | 2 fetched their rows twice |
+| `a1052d0`, tables of up to 4,000 rows | 10000 | 720 | 0 | 0 | None |
+| `899131c`, with the pages mended | 11000, 8013 | 16,500 | 5,000 | 0 | None |
+| `2106d68` | 12000 | 6,000 | 0 | 0 | None |
+
+| Found | Effect | |
+|---|---|---|
+| The other columns of a null-safe join, as in INTERSECT, were tested as bounds, which no NULL meets | **Wrong answer**: all five | Mended; `ReducedQueriesTest` |
+| An input that was optimised again got an alias with its child's id | Spark's validation refused the plan | Mended |
+| Each of Spark's hash tables takes a whole page, and a core has 16 at most. One task with the many joins of a layered query ran out of memory on a few hundred rows | The task was tried again, and could fail for good. We saw it only as rows fetched twice, and found the cause in one rerun's log | Mended by `TaskPages` and smaller pages; `ReducedQueriesTest` |
+| A grid's input runs its own adaptive plan on a thread of Spark's pool for exchanges, and waits there for more of them | Five deep queries at once deadlocked the tests' pool, which had 12 threads (seed 9009 at `478c6f5`, in a run for a planted defect) | **Open.** Spark's default is 1,024 threads, and we have not seen that used up |
+
+Two allowances were added. An estimate for copied inputs, or for a single cell with Spark's own joins in it, is only a ceiling, so fewer rows may move; that excuse is capped at 3%.
+And an error without a name now counts as shared if stock Spark's optimiser raises it in the same class. Over no rows, DuckDB's ROLLUP gives a grand total and Spark's gives none, so that row is filtered out.
+
+### Planted defects
+
+Each was switched on alone, in local mode, until a query failed. All that were caught were caught by a wrong answer. The same seeds gave none under a defect that was missed.
+
+| Planted | Caught after so many queries |
+|---|--:|
+| An anti join thins its left side as a semi join does | 27 |
+| So does a left join | 23 |
+| So does an EXISTS under OR | 1 |
+| A full join is taken for a left join | 8 |
+| NOT IN's right side is looked up by key, and loses its NULLs | 86, after a miss in 1,200 |
+| The reduction passes a LIMIT | 125 |
+| A computed column is taken for the column that it reads | 32 |
+| A ROLLUP's keys pass, although some rows have NULL for them | 396, after a miss in 1,200 |
+| A bound on an aggregate tests the group's rows | 40 |
+| A window's rows are thinned one by one | 43 |
+| A window loses its partition of NULLs | 45 |
+| A union's branch that cannot be read is ignored | 105 |
+| A partner is sought only in a union's first branch | 2 |
+| A null-safe key loses its NULLs | 89 |
+| A bound is one unit too tight | 1 |
+| An OR is taken for its first branch | 4 |
+| `x IS NULL OR` before a bound is ignored | 208 |
+| A `coalesce` is taken for its first option | 127 |
+| `abs(x)` is taken for `x` | 195 |
+| A cast to a date is taken to round nothing off | 240 |
+| A filter on a day or a year ends one unit early | 446 |
+| Bounds are chained without the lags between a table's times | 1,127 |
+| One message in a hundred between twins is lost | 27 |
+| The rows of heavy keys are dropped | 1 |
+| Eight bits of a cycle mask are lost | 14 |
+| A covering query is as tight as its first member | 455 |
+| A quorum asks for one row too many | 2 |
+| Its window is one unit too short | 258 |
+| It drops heavy keys | 42 |
+| It cuts the keys that a window needs whole | 220 |
+| It forgets that a lookup may repeat a row | 637 |
+| It cuts days in UTC, whatever the zone | Missed in 1,680. With only bursts drawn, 312 |
+| It cuts the groups whose least or greatest time it counts by | **Missed** in 1,680. With only bursts drawn, missed in as many |
+| Groups run in place, whatever their keys | 48 |
+| An error from a part of a group is not taken for a false one | **Missed** in 2,340, and in 1,680 bursts |
+
+The first two misses were the grammar's. It drew an empty hop again, and a NULL empties NOT IN; and it never tested a ROLLUP's keys for NULL. Both are drawn now.
+Two defects remain unnoticed. We think that a reduction hardly ever leaves a part of a group that then matters, but did not show it. `WitnessRulesTest` holds the guard against false errors.
