@@ -8,14 +8,21 @@ def says(words):
     return lambda name, report: words in str(report)
 
 
-def thins(query, remark=""):
-    """The query's scans that have this remark have all lost most of their rows."""
+def remarks(report):
+    return {scan["remark"] for scan in report["scans"]}
 
-    def test(name, report):
-        scans = [scan for scan in report["scans"] if remark in scan["remark"]]
-        return name == query and scans and 2 * sum(one["rows"] for one in scans) < sum(one["filtered_rows"] for one in scans)
 
-    return test
+def passes_a_union(name, report):
+    return name == "rails" and remarks(report) == {"thinned by keys and bounds"}
+
+
+def looks_up(name, report):
+    return name == "habits" and remarks(report) == {"thinned by keys and bounds", "looked up by key"}
+
+
+def counts_a_quorum(name, report):
+    """Nothing else could thin the only scan."""
+    return name == "bursts" and any(2 * scan["rows"] < scan["filtered_rows"] for scan in report["scans"])
 
 
 def is_stored(name, report):
@@ -36,15 +43,15 @@ def lost_its_table(name, report):
 
 
 PATHS = {
-    "reduced through a union": thins("rails"),
-    "reduced through windows and lookups": thins("habits", "looked up"),
+    "reduced through a union": passes_a_union,
+    "reduced through windows and lookups": looks_up,
     "stored its result": is_stored,
     "ran again after a false error": says(estimates.RAN_AGAIN),
     "had a stage as a temporary table": has_table,
     "    and lost the layout": lost_its_table,
     "left its largest input in place": says("stays where it is"),
     "had its groups and windows in place": groups_in_place,
-    "had a quorum counted in the shards": thins("bursts"),
+    "had a quorum counted in the shards": counts_a_quorum,
 }
 MAPPED = "read a layout in mapped files"
 
