@@ -35,7 +35,7 @@ SELECTIVE = {
     for name, text in read_queries("queries/selective").items()
     for number in range(8)
 }
-# These have unions, windows, groups and lookups between their hops and their tables, or join a large table to small ones.
+# These have unions, windows, groups and lookups between hops and tables, or join a large table to small ones.
 LAYERED = {
     f"{name}-{number}": text.replace(":n", str(number))
     for name, text in read_queries("queries/layered").items()
