@@ -19,6 +19,7 @@ import org.apache.hadoop.fs.Options.Rename;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 
 /** The files that a gateway keeps beside the store's, on HDFS or a local disk. Works on executors too. */
 public final class GatewayFiles {
@@ -49,8 +50,11 @@ public final class GatewayFiles {
         return VerifiedOutput.of(of(file), file, of(file).create(file));
     }
 
+    /** On HDFS it begins a new block. A DataNode that reopens one keeps space reserved for it, until it has none left. */
     public static VerifiedOutput append(Path file) throws IOException {
-        return VerifiedOutput.of(of(file), file, of(file).append(file));
+        var disk = of(file);
+        return VerifiedOutput.of(
+                disk, file, disk instanceof DistributedFileSystem hdfs ? hdfs.append(file, true) : disk.append(file));
     }
 
     public static void write(Path file, byte[] bytes) throws IOException {
