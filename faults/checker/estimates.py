@@ -158,8 +158,8 @@ def the_estimate_that_is_told_is_the_one_that_binds(case):
         elif not case.history.faults_between(query.began, query.ended):
             for told in (told for _, told in query.reply.get("seen", []) if told):
                 so_far = collections.Counter(told["blocks"])
-                wholes = (blocks, collections.Counter(runs_of(report)[0]) or blocks)
-                holds = so_far in wholes if told["whole"] else so_far and so_far < blocks
+                is_part = so_far < blocks or so_far == blocks and MAY_RUN_AGAIN in str(report)
+                holds = so_far == blocks if told["whole"] else so_far and is_part
                 if not holds or told["rows"] != sum(told["blocks"]):
                     yield f"{query} announced {told}, {reported}"
 

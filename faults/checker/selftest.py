@@ -362,6 +362,8 @@ class Story(unittest.TestCase):
         self.assertBreaks("the_estimate_that_is_told_is_the_one_that_binds")
         self.assertBreaks("each_block_is_one_counted_round")
         report["blocks"][0]["notes"] = [estimates.MAY_RUN_AGAIN]
+        self.assertBreaks("the_estimate_that_is_told_is_the_one_that_binds")
+        self.sees("compound", ("joining", [100]), ("joining", [100, 2000]), whole_at=2)
         self.assertFalse(self.broken())
 
     def test_a_block_whose_rows_were_not_counted(self):

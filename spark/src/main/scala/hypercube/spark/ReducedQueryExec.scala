@@ -45,7 +45,7 @@ private final case class ReducedQueryExec(
     logical.reduced.survivors.useFor(scope, stats.listener)
     if (!isGuarded) overSurvivors.execute()
     else {
-      try QueryScopes.of(sparkContext).attempt(scope)(stored(_, stats))
+      try stats.tentatively(QueryScopes.of(sparkContext).attempt(scope)(stored(_, stats)))
       catch {
         case NonFatal(error) if ExceptionUtils.indexOfType(error, classOf[JoinException]) < 0 =>
           scope.failIfStopped()
