@@ -2,6 +2,87 @@
 
 The newest comes first. Each was made by someone who had written none of the code.
 
+## After the reduction of whole plans
+
+**It found four violations, all of the estimate's promise, and each has a fix.** In 98 faults and 5,133 results, no load was lost, no result was wrong, partial or of mixed
+versions, and nothing hung. The last three runs, with 57 faults, broke no check.
+
+### The runs
+
+No query of the harness took the new paths, so `faults/run layered` was written for them. Each run had 5 local machines with executors of 4 cores, all held to 8 cores of a
+computer that had one to four times as much work as cores. All had `--faults 99 --seconds S`. Nothing ran on real machines.
+
+| Product at | Seed, S, transfers | Faults | Loads acknowledged | Queries complete, not | Nights complete, not | Results compared | Most rows / estimate | Violations |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| `478c6f5` | 9201, 420, 2e5 | 18 | 22 | 346, 1 | 21, 0 | 1,038 | 1.50 | **1 to 4** |
+| `a1052d0`, and the first two fixes | 9201, 480, 2e5 | 23 | 31 | 411, 3 | 30, 0 | 1,427 | 1.06 | **3** |
+| `899131c`, and the first three | 9202, 660, 3e5 | 32 | 26 | 454, 4 | 25, 0 | 1,290 | 1.50 | None |
+| `96188a0` | 9201, 480, 2e5 | 22 | 26 | 375, 3 | 25, 0 | 1,211 | 1.50 | None |
+| `62fe65b` | 9203, 70, 2e5 | 3 | 6 | 51, 0 | 5, 0 | 167 | 1.50 | None |
+
+Seed 9202 had `--kinds kill_executor freeze_executor kill_daemon freeze_daemon full_disk power_loss most_workers_gone cut_peer_port packet_loss corrupt_shuffle isolate_machine`.
+Seed 9203 only killed and froze executors. The 11 lone queries that failed had lost their gateway, or it had a full disk. Within nights, six runs failed when three or four executors died
+at once and took both copies of stored rows; the nights ran them again. The guarantees now list that.
+
+By their reports, the results at `96188a0` took these paths. A night's query also runs while it waits for its layout, so the last column flatters: 67 results lost their layout in a pass, and 23 in the round.
+
+| Path | Results | Struck while it ran |
+|---|--:|--:|
+| Reduced through a union | 115 | 49 |
+| Through windows and lookups | 97 | 49 |
+| Stored its result | 191 | 77 |
+| Ran again after a false error | 103 | 46 |
+| A stage as a temporary table | 195 | 99, of which 18 say that they lost the layout |
+| The largest input in place | 197 | 37 |
+| Groups and windows in place | 22 | 12 |
+| A quorum | 58 | 23 |
+| A layout in mapped files, by the night's setting | 256 | 112 |
+
+### What it found
+
+The first three need no fault. They need a cluster, and a query in which a part of a group raises an error that is not the query's (`again.sql`).
+
+1. **A single cell fetched its rows twice,** 1.48 times the estimate where 1.1 is promised, and had no reserve left for a real loss. Spark runs a failed task again, whatever its error.
+   The ledger now refuses another fetch after an error in the data. Local mode retries nothing, so no test had seen it.
+2. **Under a grid, the join was left to Spark, with no estimate.** The block took the error for one of an early key. It now hands it on, and the query runs as it was written.
+   `LostLayoutTest` holds this and the first.
+3. **An estimate that called itself whole was followed by another,** that of the second run. It cannot cover that run without surveying the whole tables for every such query. It now warns of it,
+   and since `62fe65b` does not call itself whole. That is a disclosure and no cure: the second estimate may be far larger, and [the guarantees](../docs/guarantees.md) list it as a limit.
+4. **A single cell counted no rows for a small table that it read whole.** `545fd4a` had mended that meanwhile.
+
+Not mended: under a covering query, a scan's `filtered_rows` are those that the cover left, which is not what [the field](../docs/command-line.md) is said to be.
+
+### Changes to tests
+
+The old workloads, seeds and limits are as they were, and CI does not run the new one. `62fe65b` is another developer's, and was read here. The other changes and fixes are the checker's own.
+
+| Change | Why |
+|---|---|
+| The count of a query's blocks sets aside those of a run that was given up, if its estimate had warned | **Weaker for such queries alone.** Each block is still held to 1.5 and 1.1, and the self-test rejects a second run without the warning |
+| A first run's estimate that had warned could call itself whole | **Weaker,** and in force for the third and fourth runs. `62fe65b` undid it. It lets such a query's estimate say that more may follow though none does, which is **sound** |
+| A query without a join need print no estimate; the new queries have outlines | The first run was checked without these, and most of its alarms were false |
+| After the first run, a fault waits 10 s for its phase instead of 60, and not for a night's first result | For more faults. But fewer then fell in a reduced round: one result lost its layout there in the second run, and 32 in the first |
+| After the second, every load changes the transfers | The first run's 80 leftover files were put down to a mapped layout that was still kept, by reasoning: one of the two nights that were to displace it had the same transfers. No later run left any |
+
+### The new promises, and what holds each
+
+| Promise | Held under faults by |
+|---|---|
+| A reduction through unions, windows, groups, lookups and quorums drops no row that the answer needs, and keeps the same rows after a loss | `each_result_is_exactly_the_join` |
+| A false error is never the query's, and no row is given before it | That, and `nothing_fails_without_a_fault` |
+| A stored result, a stage and its temporary table outlive one worker or machine | `losing_one_worker_fails_no_query`, and the same for a machine |
+| Each stage's estimate comes before its rows move | `checker/estimates.py` |
+| The copies of small inputs stay within 1.5 times the estimate, also after a loss | `shuffled_rows_stay_within_the_estimate`, by the engine's own count |
+| Mapped files go with their layout or their executor; stored rows go with their query | `scratch_files_go_with_their_query`, at the end of a run |
+
+These remain unchecked under faults:
+
+- That an executor whose copy would pass 1.5 times the estimate leaves its tasks to others. No join lost enough executors. Nor does `faults/run ledger` count a broadcast's bytes.
+- That a layout is given up when its disk fills, leaves out copies to fit, or works when its files outgrow the page cache. The layouts had under 20 MB, and a mapped file was never corrupted.
+- That a stage which raises an error gives way to the query as written, and a false error in a grid's join, rather than in its input.
+- Cancelling on any of the new paths; cells too large for memory on them; scalar subqueries, `NOT IN`, string keys and small files as temporary tables; the ceilings; `explain`.
+- All that the earlier checks list below.
+
 ## After the audit's fixes
 
 **It found four violations. Three are mended, and one is open: a query that was short of memory went 240 s without a reply.** In 140 faults and
