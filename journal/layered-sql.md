@@ -64,3 +64,10 @@ Bounds, time zones, the merging of partial tuples, the dictionaries, the order o
   a batch that had no other join on the sender. A sample now counts the key's values.
 - The JIT compilers take a quarter of a cold night's CPU time on 8 cores, and we expected to save much of it. For 158 queries at scale 6, one run each, the defaults took 65, 83 and 100 s on the same VM. Keeping Catalyst from the
   second compiler took 98 and 97 s, higher thresholds 94 s, and the parallel collector 94 s. No gain shows through that noise, so we changed nothing.
+
+## What is left
+
+- About one query in eight must group or number millions of rows before any bound applies. Spark's hash aggregate then waits for memory: comparing keys is a fifth of the tasks' time.
+  An aggregate of our own, over a shard's rows where they lie sorted by key, would need no hash table.
+- A table gets at most three copies. A window by a fourth key, or by one that few queries use, is computed in full for every hop.
+- Each query is analysed and optimised when the batch is checked, and again when it runs.

@@ -29,3 +29,8 @@ The older entries of this journal name classes as they are called now, but keep 
 | door | `AuthInterceptor` |
 | stray, knock | a client with a half-open connection, `HalfOpenProbe` |
 | draft, hold | `LoadTransaction`, `VersionPin` |
+
+## A reader who had not seen the code
+
+Given only the README and 30 class names drawn at random, one reader said what 26 of the classes do. Four of those answers were doubtful, so a strict count is 22.
+That was before the classes for layered SQL were written.
