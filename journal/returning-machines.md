@@ -54,3 +54,10 @@ and twice on all 16. All six versions read exactly, and the cluster was whole ab
 
 A `--format` flag on `node` would sooner or later be left in a unit file. So formatting is a separate command, which the nodes
 keep only in memory, and which they refuse if any journal or NameNode has a file system.
+
+## An executor that could never serve a shuffle
+
+`faults/run ledger` once failed a query with `WORKERS_LOST` after a single kill. The executor that replaced the dead one answered every fetch with a `NullPointerException`,
+until Spark gave the stage up. It has the same port as its predecessor, and listens there before Spark has made its shuffle manager. Its block manager looks that up
+lazily and only once, so one early request for a block leaves it with a null for good. We read this from the log and from Spark's bytecode, and could not make the race happen at will.
+An executor now sets the field before its first task. `BlockServerTest` plants the null, and shows both the failure and the cure.

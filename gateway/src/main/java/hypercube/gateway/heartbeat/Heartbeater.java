@@ -30,6 +30,7 @@ final class Heartbeater implements ExecutorPlugin {
     private Address here;
     private List<File> folders;
     private int heard = -1;
+    private volatile boolean hasRunATask;
 
     @Override
     public void init(PluginContext context, Map<String, String> extra) {
@@ -43,6 +44,15 @@ final class Heartbeater implements ExecutorPlugin {
                 * HeartbeatTracker.BEAT;
         Executors.newSingleThreadScheduledExecutor(FailureDetector.THREADS)
                 .scheduleWithFixedDelay(this::beat, 0, beatMillis, TimeUnit.MILLISECONDS);
+    }
+
+    /** By now the executor has started, and it has written no shuffle's block yet. */
+    @Override
+    public void onTaskStart() {
+        if (!hasRunATask) {
+            BlockServer.findShuffleManager();
+            hasRunATask = true;
+        }
     }
 
     /**

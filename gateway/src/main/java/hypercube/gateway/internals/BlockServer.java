@@ -30,6 +30,22 @@ public record BlockServer(String host, int port) {
         return List.of(SparkEnv.get().blockManager().diskBlockManager().localDirs());
     }
 
+    /**
+     * A new executor listens before it has its shuffle manager. If a peer asks it just then for a block of its dead
+     * predecessor, Spark remembers that there is none, and never serves a shuffle's block again. This corrects that.
+     */
+    public static void findShuffleManager() {
+        var blocks = SparkEnv.get().blockManager();
+        try {
+            // Spark computes the field under this lock.
+            synchronized (blocks) {
+                writeField(blocks, "shuffleManager", SparkEnv.get().shuffleManager(), true);
+            }
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
     /** Fails this process's fetches from there now. Otherwise each would wait until the connection had been idle for long. */
     public void hangUp() {
         try {
