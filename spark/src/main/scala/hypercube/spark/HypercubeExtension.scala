@@ -10,7 +10,7 @@ import org.apache.spark.sql.hypercube.RebuildLostCaches
 
 /**
  * Installs the join: `spark.sql.extensions=hypercube.spark.HypercubeExtension`. A query that has no block of inner joins
- * keeps exactly the plan that Spark gives it.
+ * keeps exactly the plan that Spark gives it, unless it can be reduced over a layout.
  */
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {

@@ -47,7 +47,7 @@ private final case class ReducedQueryExec(
     else {
       try stats.tentatively(QueryScopes.of(sparkContext).attempt(scope)(stored(_, stats)))
       catch {
-        case NonFatal(error) if ExceptionUtils.indexOfType(error, classOf[JoinException]) < 0 =>
+        case error if ReducedQueryExec.warrantsAnotherRun(error) =>
           scope.failIfStopped()
           logInfo("A query's plan over its survivors has failed, so it runs as it was written", error)
           stats.giveUpReducing("its plan over the survivors raised an error")
@@ -63,4 +63,11 @@ private final case class ReducedQueryExec(
     stats.listener.moved(rows.copiedRows)
     rows.flatMap(_.rows)
   }
+}
+
+private object ReducedQueryExec {
+
+  /** Whether the query runs again as it was written after this error. The engine's own refusals are final. */
+  def warrantsAnotherRun(error: Throwable): Boolean =
+    NonFatal(error) && ExceptionUtils.indexOfType(error, classOf[JoinException]) < 0
 }

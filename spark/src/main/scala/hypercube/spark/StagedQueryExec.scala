@@ -2,16 +2,13 @@ package hypercube.spark
 
 import scala.annotation.tailrec
 import scala.jdk.CollectionConverters._
-import scala.util.control.NonFatal
 
 import hypercube.core.reduce.ReductionResult
-import hypercube.core.report.JoinException
 import hypercube.spark.batch.{QueryReducer, ReducedPlan}
 import hypercube.spark.driver.HypercubeSettings
 import hypercube.spark.recognise.scans.OpenedPlan
 import hypercube.spark.recognise.{OptimizerBarrier, SharedSubplan, StagedPlan, TableSnapshot}
 import hypercube.spark.scope.{QueryScope, QueryScopes}
-import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -43,7 +40,7 @@ private final case class StagedQueryExec(output: Seq[Attribute])(@transient priv
       try
         stats.withBlocksToCome(QueryScopes.of(sparkContext).attempt(scope)(runStages(logical.staged.stages, _, stats)))
       catch {
-        case NonFatal(error) if ExceptionUtils.indexOfType(error, classOf[JoinException]) < 0 =>
+        case error if ReducedQueryExec.warrantsAnotherRun(error) =>
           scope.failIfStopped()
           // Under the barrier it is not taken for the whole query, and so is not staged again.
           Right(OptimizerBarrier(logical.written))

@@ -73,10 +73,6 @@ private final class ReductionPlanner(
     new Quorum(copied(counted), rows, quorum.times.fold(Quorum.Clock.SAME_WORD)(_._2), quorum.keepsWholeKeys)
   }
 
-  /** Whether the atom, as the plan numbers it, is thinned by any other. */
-  def isLinked(atom: Int): Boolean =
-    links.flatten.flatten.exists(_.atom == atom) || lookups.exists(_.target.atom == atom)
-
   /** @param tables what is known of the values in each of the layout's tables */
   def plan(tables: Seq[LocalLayout.TableSummary], limits: ReductionPlan.Limits): ReductionPlan = new ReductionPlan(
     copied(atoms.indices.map(relation)),
