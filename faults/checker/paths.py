@@ -3,6 +3,8 @@
 import workload
 from checker import answers, estimates
 
+OPTIMISTIC = "The plan is optimistic"
+
 
 def says(words):
     return lambda name, report: words in str(report)
@@ -25,8 +27,9 @@ def counts_a_quorum(name, report):
     return name == "bursts" and any(2 * scan["rows"] < scan["filtered_rows"] for scan in report["scans"])
 
 
-def is_stored(name, report):
-    return estimates.MAY_RUN_AGAIN in str(report) and estimates.RAN_AGAIN not in str(report)
+def ran_cautiously(name, report):
+    """Its optimistic plan fails, so this is a second run, or the client had not asked for such a plan."""
+    return name == "again" and OPTIMISTIC not in str(report)
 
 
 def groups_in_place(name, report):
@@ -45,8 +48,8 @@ def lost_its_table(name, report):
 PATHS = {
     "reduced through a union": passes_a_union,
     "reduced through windows and lookups": looks_up,
-    "stored its result": is_stored,
-    "ran again after a false error": says(estimates.RAN_AGAIN),
+    "had an optimistic plan": says(OPTIMISTIC),
+    "avoided a false error": ran_cautiously,
     "had a stage as a temporary table": has_table,
     "    and lost the layout": lost_its_table,
     "left its largest input in place": says("stays where it is"),

@@ -46,6 +46,11 @@ public final class GatewayFiles {
         FileUtil.rename(of(target), source, target, Rename.NONE);
     }
 
+    /** Atomically puts a file in the place of another, if there is one. */
+    public static void renameOver(Path source, Path target) throws IOException {
+        FileUtil.rename(of(target), source, target, Rename.OVERWRITE);
+    }
+
     public static VerifiedOutput create(Path file) throws IOException {
         return VerifiedOutput.of(of(file), file, of(file).create(file));
     }
@@ -76,7 +81,7 @@ public final class GatewayFiles {
     public static void replace(Path file, String text) throws IOException {
         var draft = new Path(file.getParent(), "." + UUID.randomUUID());
         write(draft, text.getBytes(StandardCharsets.UTF_8));
-        FileUtil.rename(of(file), draft, file, Rename.OVERWRITE);
+        renameOver(draft, file);
     }
 
     public static byte[] read(Path file, long offset, int maxBytes) throws IOException {

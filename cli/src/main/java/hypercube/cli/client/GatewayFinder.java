@@ -3,9 +3,9 @@ package hypercube.cli.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -17,19 +17,21 @@ import java.util.function.Supplier;
 /** Finds a gateway that answers. All are tried at once, so one that is frozen delays nobody. */
 final class GatewayFinder implements Supplier<GatewaySession> {
     enum Preference {
-        /** One that holds executors, since moving them to another costs seconds. */
-        WARM,
+        /** The active one, which holds the executors. A session through a standby would be lost with either of the two. */
+        ACTIVE,
         FIRST_LISTED
     }
 
-    private static final Duration FIRST_ANSWER = Duration.ofSeconds(20);
+    /** A standby holds a call for up to a minute while it waits to take over. */
+    private static final Duration FIRST_ANSWER = Duration.ofSeconds(65);
+
     private static final Duration GRACE_FOR_PREFERRED = Duration.ofSeconds(2);
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     private final List<GatewayUrl> urls;
     private final Preference preference;
-    /** The gateway that was chosen last. It has let us down since, so it is chosen again only if no other answers. */
+    /** The gateway that was chosen last. It has let us down since, so it is chosen again only if no other is active. */
     private volatile String previous = "";
 
     private record Connecting(GatewaySession gateway, CompletableFuture<GatewaySession.ClusterSize> answer) {
@@ -56,7 +58,7 @@ final class GatewayFinder implements Supplier<GatewaySession> {
 
     @Override
     public GatewaySession get() {
-        var limit = Instant.now().plus(PATIENCE);
+        Instant limit = null;
         while (true) {
             var calls = urls.stream().map(Connecting::to).toList();
             var chosen = choose(calls);
@@ -67,7 +69,10 @@ final class GatewayFinder implements Supplier<GatewaySession> {
                 return chosen.get().gateway;
             }
             rejectBadCredentials(calls);
-            if (Instant.now().isAfter(limit)) {
+            // A frozen gateway holds the first calls until it is deposed, and its successor has yet to be asked.
+            if (limit == null) {
+                limit = Instant.now().plus(PATIENCE);
+            } else if (Instant.now().isAfter(limit)) {
                 throw new CodedException(
                         ErrorCode.GATEWAY_UNAVAILABLE,
                         "No gateway answers at %s. Check the address and `hypercube cluster status`, and try again. A secure gateway answers only with HYPERCUBE_TOKEN set."
@@ -82,17 +87,25 @@ final class GatewayFinder implements Supplier<GatewaySession> {
         var preferred = new CompletableFuture<Optional<Connecting>>();
         var ends = calls.stream()
                 .map(call -> call.answer.thenAccept(capacity -> {
-                    boolean suits = preference == Preference.WARM ? capacity.executors() > 0 : call == calls.get(0);
+                    boolean suits = preference == Preference.ACTIVE
+                            ? !call.gateway.isStandby() && capacity.executors() > 0
+                            : call == calls.get(0);
                     if (suits && !isPrevious(call)) {
                         preferred.complete(Optional.of(call));
                     }
-                    preferred.completeOnTimeout(Optional.empty(), GRACE_FOR_PREFERRED.toMillis(), MILLISECONDS);
+                    // A standby's answer shows that the active gateway lives, so its own answer is worth the wait.
+                    if (!call.gateway.isStandby()) {
+                        preferred.completeOnTimeout(Optional.empty(), GRACE_FOR_PREFERRED.toMillis(), MILLISECONDS);
+                    }
                 }));
         CompletableFuture.allOf(ends.toArray(CompletableFuture[]::new))
                 .whenComplete((all, failed) -> preferred.complete(Optional.empty()));
         return preferred
                 .join()
-                .or(() -> calls.stream().filter(Connecting::answered).min(Comparator.comparing(this::isPrevious)));
+                .or(() -> calls.stream()
+                        .filter(Connecting::answered)
+                        .min(Comparator.comparing((Connecting call) -> call.gateway.isStandby())
+                                .thenComparing(this::isPrevious)));
     }
 
     private boolean isPrevious(Connecting call) {

@@ -4,11 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.gateway.client.SessionFactory;
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.spark.Hypercube;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.spark.sql.Dataset;
@@ -40,24 +42,33 @@ public final class GatewaySession {
     private final String name;
     private final SparkSession session;
     private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
+    private final AtomicBoolean forwarded;
     private volatile CodedException loss;
 
-    private GatewaySession(String name, SparkSession session) {
+    private GatewaySession(String name, SparkSession session, AtomicBoolean forwarded) {
+        this.forwarded = forwarded;
         this.name = name;
         this.session = session;
     }
 
     static GatewaySession embedded(Path home) {
-        return new GatewaySession("embedded", SessionFactory.embedded(home));
+        return new GatewaySession("embedded", SessionFactory.embedded(home), new AtomicBoolean());
     }
 
     /** Makes no contact yet. */
     static GatewaySession remote(GatewayUrl url) {
-        return new GatewaySession(url.address(), SessionFactory.remote(url.text()));
+        var forwarded = new AtomicBoolean();
+        return new GatewaySession(
+                url.address(), SessionFactory.remote(url.text(), () -> forwarded.set(true)), forwarded);
     }
 
     public String name() {
         return name;
+    }
+
+    /** Whether the gateway has answered as a standby, by asking the active one. */
+    boolean isStandby() {
+        return forwarded.get();
     }
 
     public ClusterSize capacity() {
@@ -86,10 +97,10 @@ public final class GatewaySession {
         return unlessLost(() -> SessionFactory.read(session, sql, reader));
     }
 
-    /** Interrupts every statement of a remote session. An embedded one has only Spark jobs to stop. */
+    /** Interrupts every statement of a remote session. An embedded one has its queries and Spark jobs stopped. */
     public void cancelAll() {
         if (session instanceof org.apache.spark.sql.classic.SparkSession embedded) {
-            embedded.sparkContext().cancelAllJobs();
+            Hypercube.cancelAllJobs(embedded.sparkContext());
         } else {
             BackgroundThreads.run(session::interruptAll);
         }

@@ -3,6 +3,8 @@ package hypercube.core.exchange;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -15,7 +17,8 @@ import java.util.function.IntConsumer;
 
 /**
  * An executor's threads for work on its layout. The operation that has had the least CPU time so far goes first, so a
- * selective query does not wait behind the passes of a large one.
+ * selective query does not wait behind the passes of a large one. A piece that has begun cannot be pre-empted, so interactive
+ * operations have threads of their own.
  */
 public final class PriorityThreadPool implements AutoCloseable {
     private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();
@@ -27,20 +30,27 @@ public final class PriorityThreadPool implements AutoCloseable {
         }
     }
 
-    private final ThreadPoolExecutor threads;
+    private final Map<Urgency, ThreadPoolExecutor> threadsFor = new EnumMap<>(Urgency.class);
     private final AtomicLong arrivals = new AtomicLong();
 
     public PriorityThreadPool(int cores, ThreadFactory factory) {
         var order = Comparator.comparingLong(Piece::servedNanos).thenComparingLong(Piece::arrival);
-        var queue =
-                new PriorityBlockingQueue<Runnable>(cores, (one, other) -> order.compare((Piece) one, (Piece) other));
-        threads = new ThreadPoolExecutor(cores, cores, 1, TimeUnit.MINUTES, queue, factory);
-        threads.prestartAllCoreThreads();
+        for (Urgency urgency : Urgency.values()) {
+            var queue = new PriorityBlockingQueue<Runnable>(
+                    cores, (one, other) -> order.compare((Piece) one, (Piece) other));
+            threadsFor.put(urgency, new ThreadPoolExecutor(cores, cores, 1, TimeUnit.MINUTES, queue, factory));
+            threadsFor.get(urgency).prestartAllCoreThreads();
+        }
     }
 
     /** The work of one operation, whose time is added up. */
     public final class Account {
         private final AtomicLong servedNanos = new AtomicLong();
+        private final ThreadPoolExecutor threads;
+
+        private Account(ThreadPoolExecutor threads) {
+            this.threads = threads;
+        }
 
         /** Runs the pieces side by side. After a failure it starts no more, and ends once those under way have. */
         public CompletableFuture<Void> forEach(int pieces, IntConsumer work) {
@@ -86,12 +96,12 @@ public final class PriorityThreadPool implements AutoCloseable {
         }
     }
 
-    public Account newAccount() {
-        return new Account();
+    public Account newAccount(Urgency urgency) {
+        return new Account(threadsFor.get(urgency));
     }
 
     @Override
     public void close() {
-        threads.shutdownNow();
+        threadsFor.values().forEach(ThreadPoolExecutor::shutdownNow);
     }
 }

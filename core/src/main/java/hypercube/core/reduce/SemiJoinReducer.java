@@ -3,6 +3,7 @@ package hypercube.core.reduce;
 import hypercube.core.exchange.MemoryQueue;
 import hypercube.core.exchange.PeerExchange;
 import hypercube.core.exchange.PriorityThreadPool;
+import hypercube.core.exchange.Urgency;
 import hypercube.core.layout.KeySelection;
 import hypercube.core.layout.LocalLayout;
 import hypercube.core.tile.ColumnarRows;
@@ -71,8 +72,9 @@ public final class SemiJoinReducer {
      * @param id positive, and never used again in this layout
      * @param temporary tables that were laid out for one query. The plan numbers them on from the layout's own
      */
-    public CompletableFuture<ReductionResult> reduce(long id, ReductionPlan plan, List<LocalLayout> temporary) {
-        var reduction = new Reduction(id, plan, temporary.stream().reduce(layout, LocalLayout::and));
+    public CompletableFuture<ReductionResult> reduce(
+            long id, ReductionPlan plan, List<LocalLayout> temporary, Urgency urgency) {
+        var reduction = new Reduction(id, plan, temporary.stream().reduce(layout, LocalLayout::and), urgency);
         reductions.put(id, reduction);
         return reduction.start();
     }
@@ -133,7 +135,8 @@ public final class SemiJoinReducer {
 
         private final long id;
         private final PassPlanner planner;
-        private final PriorityThreadPool.Account threads = pool.newAccount();
+        private final PriorityThreadPool.Account threads;
+        private final Urgency urgency;
         private final ConcurrentLinkedQueue<MemoryQueue.Loan> loans = new ConcurrentLinkedQueue<>();
         private final ShardReduction[] shards = new ShardReduction[layout.places()];
 
@@ -148,7 +151,9 @@ public final class SemiJoinReducer {
         private long filterBytes;
         private long networkBytes;
 
-        Reduction(long id, ReductionPlan plan, LocalLayout tables) {
+        Reduction(long id, ReductionPlan plan, LocalLayout tables, Urgency urgency) {
+            this.urgency = urgency;
+            this.threads = pool.newAccount(urgency);
             this.tables = tables;
             this.id = id;
             this.plan = plan;
@@ -192,7 +197,7 @@ public final class SemiJoinReducer {
         }
 
         private MemoryQueue.Loan borrow(MemoryQueue memory, long bytes) {
-            var loan = (exchange.self() == 0 ? memory : new MemoryQueue(0)).borrow(bytes);
+            var loan = (exchange.self() == 0 ? memory : new MemoryQueue(0)).borrow(bytes, urgency);
             loans.add(loan);
             if (isReleased) {
                 loan.close();
@@ -234,7 +239,7 @@ public final class SemiJoinReducer {
                         var sent = new PassCounts();
                         ObjIntConsumer<byte[]> toMember = (message, member) -> {
                             sent.filterBytes += message.length;
-                            sent.networkBytes += member == exchange.self() ? 0 : message.length;
+                            sent.networkBytes += (long) exchange.hopsTo(member) * message.length;
                             exchange.post(member, step, message);
                         };
                         PassCounts counts = tables.reading(() -> shards[place].run(pass, before, messages, toMember));

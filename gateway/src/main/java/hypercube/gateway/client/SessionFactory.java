@@ -2,7 +2,9 @@ package hypercube.gateway.client;
 
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.internals.RemoteConnectClient;
-import hypercube.gateway.query.AvailableExecutors;
+import hypercube.gateway.leadership.Leadership;
+import hypercube.gateway.night.NightHost;
+import hypercube.gateway.night.NightRegistry;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.DriverSettings;
 import hypercube.store.catalog.VersionScope;
@@ -40,7 +42,8 @@ public final class SessionFactory {
                 .config(DriverSettings.addTo(conf))
                 .create();
         SparkContext spark = session.sparkContext();
-        ServerContext.open(spark, new AvailableExecutors.Local(spark.defaultParallelism()), Optional.empty());
+        var serverContext = ServerContext.open(spark, Leadership.sole(), Optional.empty());
+        NightRegistry.open(new NightHost(serverContext, session.newSession(), "embedded", Optional.empty()));
         return session;
     }
 
@@ -51,7 +54,12 @@ public final class SessionFactory {
      *     JVM does not already trust its certificate
      */
     public static SparkSession remote(String url) {
-        return RemoteConnectClient.connect(url);
+        return remote(url, () -> {});
+    }
+
+    /** @param forwarded is run before each answer that the gateway, being a standby, has fetched from the active one */
+    public static SparkSession remote(String url, Runnable forwarded) {
+        return RemoteConnectClient.connect(url, forwarded);
     }
 
     /** Runs a statement with named arguments, in one round trip. */

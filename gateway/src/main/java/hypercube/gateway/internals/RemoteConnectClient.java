@@ -1,7 +1,7 @@
 package hypercube.gateway.internals;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
+import hypercube.core.error.CodedException;
+import hypercube.core.error.ErrorCode;
 import io.netty.channel.ChannelOption;
 import java.io.File;
 import java.io.IOException;
@@ -32,7 +32,8 @@ public final class RemoteConnectClient {
 
     private RemoteConnectClient() {}
 
-    public static org.apache.spark.sql.SparkSession connect(String url) {
+    /** @param forwarded is run before each answer that a standby has fetched from the active gateway */
+    public static org.apache.spark.sql.SparkSession connect(String url, Runnable forwarded) {
         try {
             var settings = SparkConnectClient.builder()
                     .userId(System.getProperty("user.name"))
@@ -51,7 +52,8 @@ public final class RemoteConnectClient {
                     .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
                     .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
                     .maxInboundMessageSize(settings.grpcMaxMessageSize())
-                    .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
+                    .intercept(MetadataUtils.newAttachHeadersInterceptor(headers), new ForwardingObserver(forwarded))
+                    .intercept(new LostGatewayInterceptor())
                     .build();
             return SparkSession.builder()
                     .client(new SparkConnectClient(settings.configuration(), channel))

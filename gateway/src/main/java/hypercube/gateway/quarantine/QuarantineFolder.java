@@ -65,6 +65,12 @@ public record QuarantineFolder(Path folder) {
         }
     }
 
+    List<QuarantineEntry> all() {
+        return filesIn(entries()).stream()
+                .flatMap(file -> find(file.getName()).stream())
+                .toList();
+    }
+
     void remove(String fingerprint) {
         entries().resolve(fingerprint).toFile().delete();
     }

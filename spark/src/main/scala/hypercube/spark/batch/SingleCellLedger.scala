@@ -3,7 +3,8 @@ package hypercube.spark.batch
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.report.{JoinEstimate, JoinReport, RetryBudgetExhaustedException}
+import hypercube.core.error.{CodedException, ErrorCode}
+import hypercube.core.report.{JoinEstimate, JoinReport}
 import hypercube.spark.driver.{JoinLedger, RequestHandler}
 import hypercube.spark.executor.{DriverRequest, FailureReply, MessageSerializer}
 
@@ -12,7 +13,11 @@ import hypercube.spark.executor.{DriverRequest, FailureReply, MessageSerializer}
  *
  * @param mayBeLost if not, as in local mode, a second fetch is no retry: the program has asked for the output twice
  */
-private final class SingleCellLedger(estimate: JoinEstimate, survivors: SurvivorService, mayBeLost: Boolean)
+private final class SingleCellLedger(
+    estimate: JoinEstimate,
+    survivors: SurvivorService,
+    mayBeLost: Boolean,
+    onCharge: () => Unit)
     extends RequestHandler
     with JoinLedger {
   private val chargedRows = mutable.Map.empty[Long, Long].withDefaultValue(0L)
@@ -24,7 +29,13 @@ private final class SingleCellLedger(estimate: JoinEstimate, survivors: Survivor
   /** Spark runs a task again whatever its error. One that is in the data would come again, so no row moves for it. */
   private val dataErrors = mutable.Map.empty[Long, Array[Byte]]
 
-  override def answer(request: DriverRequest): Any = synchronized {
+  override def answer(request: DriverRequest): Any = {
+    val reply = record(request)
+    onCharge()
+    reply
+  }
+
+  private def record(request: DriverRequest): Any = synchronized {
     request match {
       case DriverRequest.ChargeSurvivors(_, reader) if mayBeLost && dataErrors.contains(reader) =>
         FailureReply(dataErrors(reader))
@@ -32,7 +43,8 @@ private final class SingleCellLedger(estimate: JoinEstimate, survivors: Survivor
         if (!mayBeLost || chargedRows(reader) + rows <= 1.5 * estimate.rows) chargedRows(reader) += rows
         else {
           val reason = "Fetching the join's rows once more would shuffle over 1.5 times the estimate"
-          FailureReply(failures.getOrElse(reader, MessageSerializer.write(new RetryBudgetExhaustedException(reason))))
+          FailureReply(
+            failures.getOrElse(reader, MessageSerializer.write(new CodedException(ErrorCode.SLACK_EXHAUSTED, reason))))
         }
       case DriverRequest.CellFetched(bytes) => shuffledBytes += bytes
       case DriverRequest.CellFailed(reader, cause, isInTheData) =>

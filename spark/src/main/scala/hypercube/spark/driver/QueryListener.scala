@@ -1,7 +1,7 @@
 package hypercube.spark.driver
 
 /** Is told of a query's rounds, estimates and waits as they happen. */
-trait QueryListener {
+private[spark] trait QueryListener {
 
   /** Charges the query for a round. */
   def follow(round: JoinProgress): Unit

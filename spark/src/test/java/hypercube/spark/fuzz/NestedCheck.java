@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
@@ -78,7 +79,7 @@ final class NestedCheck implements Check {
 
     @Override
     public Outcome run(SparkSession session) {
-        try (var watch = Hypercube.watch(session, estimate -> {})) {
+        Supplier<Answer> work = () -> {
             var frame = session.sql(query.sql());
             schema = frame.schema();
             var answer = Answer.of(query.action().rows(frame, engines.newFolder()));
@@ -88,8 +89,10 @@ final class NestedCheck implements Check {
                         types(frame.queryExecution().executedPlan().schema()),
                         "the plan's columns");
             }
-            return new Outcome(answer, watch.report());
-        }
+            return answer;
+        };
+        // Second runs are rare, so some queries have no optimistic plan from the start.
+        return query.sql().hashCode() % 5 == 0 ? Outcome.once(session, false, work) : Outcome.ofWork(session, work);
     }
 
     @Override

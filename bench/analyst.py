@@ -1,0 +1,54 @@
+"""An analyst who keeps a shell open, and asks the watchlist query again and again with other constants."""
+
+import itertools
+import math
+import time
+
+import engine
+
+PAUSE_SECONDS = 1
+
+
+class Analyst:
+    def __init__(self, system, version):
+        self.system, self.version = system, version
+        self.sql = (engine.QUERIES / "11-watchlist-ring.sql").read_text()
+        self.watchlists = itertools.cycle(range(400))
+        self.shell = None
+
+    def ask_until(self, ended, most=math.inf):
+        """The waits, from sending a query's text to having its rows. A failure ends the shell, and another is begun."""
+        waits, failures = [], 0
+        while len(waits) + failures < most and not ended.wait(PAUSE_SECONDS) and not self.system.is_late():
+            if not self.shell:
+                self.shell = self.system.open_shell()
+                self._ask(f"CALL pin({self.version})")
+            start = time.monotonic()
+            if self._ask(self.sql.replace("% 400 = 7", f"% 400 = {next(self.watchlists)}")):
+                waits.append(round(time.monotonic() - start, 2))
+            else:
+                failures += 1
+                self.leave()
+        return describe(waits, failures)
+
+    def leave(self):
+        if shell := self.shell:
+            self.shell = None
+            shell.kill()
+            shell.wait()
+
+    def _ask(self, statement):
+        shell = self.shell
+        try:
+            shell.stdin.write(f"{statement};\n".encode())
+            return any(line.endswith(b"]\n") for line in shell.stdout)
+        except BrokenPipeError:
+            return False
+
+
+def describe(waits, failures):
+    """Quantiles are by nearest rank."""
+    ranked = sorted(waits)
+    quantiles = {"median": 0.5, "p95": 0.95, "max": 1}
+    seconds = {f"seconds_{name}": ranked[math.ceil(q * len(ranked)) - 1] for name, q in quantiles.items() if ranked}
+    return {"answered": len(waits), "failed": failures} | seconds

@@ -1,0 +1,69 @@
+package hypercube.gateway.night;
+
+import com.google.common.hash.Hashing;
+import hypercube.gateway.GatewayFiles;
+import hypercube.gateway.Json;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The submissions of the detached nights that have yet to end, one file each, where no analyst can change them. A file only
+ * says what to run: whether there is anything left to do is for the night's own log to say.
+ */
+record DetachedNights(Path root) {
+    /** Returns once the submission is durable. */
+    void add(NightSubmission night) throws IOException {
+        GatewayFiles.replace(fileOf(night), Json.write(night));
+    }
+
+    void remove(NightSubmission night) throws IOException {
+        GatewayFiles.of(root).delete(fileOf(night), false);
+    }
+
+    /** @param skipped the URLs of the folders whose nights need not be read */
+    List<NightSubmission> allExcept(Collection<String> skipped) throws IOException {
+        var known = skipped.stream().map(DetachedNights::hash).collect(Collectors.toSet());
+        return read(outHash -> !known.contains(outHash));
+    }
+
+    List<NightSubmission> in(String out) throws IOException {
+        return read(hash(out)::equals);
+    }
+
+    private List<NightSubmission> read(Predicate<String> isWanted) throws IOException {
+        var disk = GatewayFiles.of(root);
+        var nights = new ArrayList<NightSubmission>();
+        for (FileStatus file : disk.exists(root) ? disk.listStatus(root) : new FileStatus[0]) {
+            String name = file.getPath().getName();
+            if (name.endsWith(".json") && isWanted.test(name.split("-")[0])) {
+                try {
+                    byte[] bytes = GatewayFiles.read(file.getPath(), 0, Integer.MAX_VALUE);
+                    nights.add(Json.read(new String(bytes, StandardCharsets.UTF_8), NightSubmission.class));
+                } catch (FileNotFoundException endedMeanwhile) {
+                    // There is nothing to take over.
+                } catch (UncheckedIOException damaged) {
+                    LoggerFactory.getLogger(DetachedNights.class).warn("{} is damaged", file.getPath(), damaged);
+                }
+            }
+        }
+        return nights;
+    }
+
+    private Path fileOf(NightSubmission night) {
+        return new Path(root, hash(night.out()) + "-" + hash(night.options().id()) + ".json");
+    }
+
+    private static String hash(String text) {
+        return Hashing.sha256().hashString(text, StandardCharsets.UTF_8).toString();
+    }
+}
