@@ -31,13 +31,16 @@ class Tidemark:
         return system.make_once(f"{self.url}/data-{self.label}", *self.generate) if self.url else self.local()
 
 
-class MadeByDuckDb:
-    """Tables that DuckDB makes from a script, at some --scale."""
+class Remittances:
+    """The layered night's tables, which DuckDB makes from remittances.sql."""
+
+    names = ("movements", "cash_outs", "settlements", "wallets", "customers", "fx_rates", "corridors", "watchlist")
+    payments, on_newest_day = "movements", "loaded_on >= DATE '2026-07-01'"
 
     def __init__(self, options):
         self.work, self.url = options.work, getattr(options, "data", None)
         self.variables = f"SET VARIABLE scale = {options.scale}; SET VARIABLE seed = {options.seed};"
-        self.label = f"{self.stem}-{options.scale}-{options.seed}"
+        self.label = f"remittances-{options.scale}-{options.seed}"
 
     def local(self):
         folder = self.work / f"data-{self.label}"
@@ -62,27 +65,11 @@ class MadeByDuckDb:
         folder.mkdir(parents=True)
         with duckdb.connect(config={"threads": engine.cores(), "temp_directory": str(folder / "spill")}) as db:
             db.execute("SET enable_progress_bar = false;" + self.variables)
-            db.execute((Path(__file__).parent / self.script).read_text())
+            db.execute(Path(__file__).with_name("remittances.sql").read_text())
             for name in self.names:
                 db.execute(f"COPY {name} TO '{folder / name}' (FORMAT parquet, PER_THREAD_OUTPUT)")
 
 
-class Remittances(MadeByDuckDb):
-    """The layered night's tables."""
-
-    stem, script = "remittances", "remittances.sql"
-    names = ("movements", "cash_outs", "settlements", "wallets", "customers", "fx_rates", "corridors", "watchlist")
-    payments, on_newest_day = "movements", "loaded_on >= DATE '2026-07-01'"
-
-
-class Marketplace(MadeByDuckDb):
-    """The marketplace night's tables."""
-
-    stem, script = "marketplace", "marketplace/tables.sql"
-    names = ("orders", "accounts", "wallet_sends", "logins", "reviews", "categories", "watchlist")
-    payments, on_newest_day = "orders", "ordered_at >= TIMESTAMP_NTZ '2025-06-29 00:00:00'"
-
-
 def of(options):
     """The tables that the options' workload reads. Only a night has a choice."""
-    return {"layered": Remittances, "marketplace": Marketplace}.get(getattr(options, "workload", None), Tidemark)(options)
+    return Remittances(options) if getattr(options, "workload", None) == "layered" else Tidemark(options)

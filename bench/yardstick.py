@@ -6,18 +6,17 @@ import sys
 import batch
 import engine
 import layered
-import marketplace
 import night_folder
 import tables
 import varied
 
-WORKLOADS = {"varied": varied, "layered": layered, "marketplace": marketplace, "batch": batch}
+WORKLOADS = {"varied": varied, "layered": layered, "batch": batch}
 QUERIES = 200
 
 
 def add_workload_options(parser):
     parser.add_argument("--workload", choices=WORKLOADS, default="varied", help="which night (default: varied)")
-    parser.add_argument("--scale", type=int, default=6, help="size of the layered and marketplace nights' data (default: 6)")
+    parser.add_argument("--scale", type=int, default=6, help="size of the layered night's data (default: 6)")
 
 
 def add_options(parser):

@@ -32,7 +32,7 @@ KINDS = {}
 class Kind:
     strike: object
     needs: str
-    # How often `strike` deals it. A fault of weight 0 is left to the scenarios that aim it.
+    # How often `strike` deals it. A fault of weight 0 needs a layout in use, and is left to `layouts`.
     weight: int
     # Whether it can outlast the cluster's patience without taking that long to set in.
     lingers: bool
@@ -128,23 +128,6 @@ def freeze_daemon(scene):
     pid, loss = daemon(scene)
     with processes.frozen([pid]):
         yield dataclasses.replace(loss, evidence=f"process {pid} is stopped")
-
-
-def gateway(scene):
-    if not (found := scene.cluster.processes(role="gateway", machine=scene.machine.name)):
-        raise Missed("the machine ran no gateway")
-    return found[0]["pid"]
-
-
-@fault(weight=0, lingers=False)
-def kill_gateway(scene):
-    yield scene.blow(f"process {processes.kill([gateway(scene)])} is gone")
-
-
-@fault(weight=0)
-def freeze_gateway(scene):
-    with processes.frozen([gateway(scene)]) as pids:
-        yield scene.blow(f"process {pids} is stopped")
 
 
 @fault(weight=2)

@@ -26,7 +26,7 @@ Spark inlines a WITH, and then filters and prunes each copy differently. These w
 
 The cut is at the aggregate, so a view or a DataFrame that is read twice is found as a WITH is. A sort above it stays with its reader. A query that draws random values is not cut, and the clock is read once before cutting.
 
-**Errors.** A stage computes groups that no reader wants, so after an error in one the client [runs the query again](false-errors.md) without stages. A filter that can fail on a group's values may have relied on a test of its keys, which Spark makes
+**Errors.** A stage computes groups that no reader wants, so after an error in one the query runs as it was written. A filter that can fail on a group's values may have relied on a test of its keys, which Spark makes
 first, and such an aggregate is not cut out. Since a stage may fail, it can also add decimals as longs, and store a wide sum in a word. Without that no bound could read the sum.
 
 **Selective readers.** A ring that starts from a watchlist needs few of the pairs. Before the first stage that reads over 2% of the largest table, we therefore reduce the whole plan by its keys, and

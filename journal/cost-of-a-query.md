@@ -46,5 +46,3 @@ We kept each checked query's plan for its run. The planning threads went from 78
 plans filled 1.1 GB of the heap, about 550 KB each, and the collector took back more than was saved: the night took 64 s rather
 than 60. A small gateway could not have held them at all, so we withdrew it. To plan once, the engine must learn a batch's
 join keys from something cheaper than an optimised plan.
-
-It has since come back with a bound on the heap, in [the night without a client](night-without-a-client.md#planning-once).

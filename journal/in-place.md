@@ -46,8 +46,8 @@ That alone does not reach the target. Over 7.9 million rows:
 | A sum and a distinct count for each account and day | 13.2 | 6.4 |
 | `lag` over each account | 8.2 | 4.2 |
 
-A third of the first is sums whose type is wider than a word, and a sixth is misses in the hash table. Reading the shards is under a tenth. Smaller partitions were not tried, and
-using the order that a key's rows already have [gained nothing](profiling-the-layered-night.md).
+A third of the first is sums whose type is wider than a word, and a sixth is misses in the hash table. Reading the shards is under a tenth. Smaller partitions, and
+using the order that a key's rows already have, were not tried.
 
 ## Quorums
 

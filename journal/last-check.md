@@ -2,79 +2,6 @@
 
 The newest comes first. Each was made by someone who had written none of the code.
 
-## After the night moved into the gateway
-
-**It found two violations, and each has a mend.** One full disk and one dead executor took every executor away for four minutes, and the command line gave up
-on a cluster whose standby had just taken over. In 109 faults and 6,628 results, no load was lost, and no result was wrong, partial, of mixed versions or published twice.
-The mends are the checker's own.
-
-### The runs
-
-Each had 5 local machines with executors of 4 cores, and `--faults 99 --seconds S`. Two ran at a time, on a computer with about twice as much work as cores. Nothing ran on real machines.
-`faults/run detached` is new.
-
-| Product at | Scenario | Seed, S, transfers | Faults | Loads acknowledged | Queries complete, not | Nights complete, not | Results compared | Most rows / estimate | Violations |
-|---|---|---|--:|--:|--:|--:|--:|--:|---|
-| `2c73bdc` | `detached`, with shorter nights | 9301, 400, 2e5 | 10 | 31 | 263, 10 | 10, 0 | 743 | 1.07 | None |
-| `4244029` | `strike` | 9311, 660, 3e5 | 26 | 105 | 558, 9 | 14, 0 | 894 | 1.50 | **1** |
-| `4244029` | `layered` | 9312, 540, 2e5 | 20 | 32 | 417, 7 | 31, 0 | 1,469 | 1.42 | None |
-| `4244029` | `layouts` | 9313, 240, 2e5 | 5 | 8 | 120, 1 | 7, 0 | 932 | 1.00 | None |
-| `4244029` | `detached` | 9314, 510, 2e5 | 9 | 44 | 385, 10 | 8, 0 | 1,458 | 1.07 | **2** |
-| `652363a` | `strike` | 9311, 660, 3e5 | 39 | 144 | 676, 11 | 19, 1 | 1,132 | 1.50 | None |
-
-**A repeat of `detached` 9314 on `4a78f6b` was void.** The harness crashed inside gRPC's native library during the eighth fault, at the same address as once before, so that
-crash is not mended. The record has no final reading, and fails every check that needs one. With the versions taken from the acknowledged loads instead, the 231 results
-that were on the client's disk match DuckDB's. The 65 on HDFS were never fetched.
-
-Seed 9311 was repeated once, unchanged, after the first mend; its one night that did not complete had its client killed, and was resumed. A first try of seed 9301 ended at its second fault, when the harness crashed inside gRPC; its reader of nights
-now closes no channel under a call. The 18 detached nights were taken over 18 times, but only one of them twice. A sampler of the executors' threads saw over 250 remote attempts.
-
-### What it found
-
-1. **One full disk drove every executor away.** A disk was full for a second or two, an executor died, and a join spent its retry budget. The driver then answers each of that join's tasks with the last
-   task's error, which was "No space left on device". Each executor took that for its own disk and left, before Spark had heard the task fail, and so did its successor 30 s later.
-   Three queries and two loads had no reply for 240 s, and a night's query failed on what looked like one fault. An error that comes from the driver is now marked as another's (`652363a`),
-   and `RemoteAttemptsTest` holds that. The race is rare, so the clean repeat proves little, and no test goes all the way from a spent budget to an executor that stays.
-2. **The command line gave up two seconds after a takeover.** It had started as the active gateway's process froze. Its first calls were held for 20 s, which was all its patience, so it never
-   asked again. The patience now begins when those calls have failed (`d44dce2`). `GatewayFinderTest` holds that, and no run with faults has been made since.
-
-The second reading found a third defect. Seed 5236 of the simulated nights refused a round that only had to wait, since tiles that were written during a measurement counted twice (`158ce74`).
-
-Noticed and left alone: a stock client whose gateway is lost often gets `NO_ACTIVE_SESSION` or `SPARK_JOB_CANCELLED`, where the guarantees say `GATEWAY_UNAVAILABLE`.
-
-### The new promises, and what holds each
-
-| Promise | Held under faults by |
-|---|---|
-| An accepted night has its version and its log, needs no client, and is taken over unasked on that version | `an_accepted_night_is_pinned_and_completes_unattended`, and the checks of all results |
-| Nothing is published twice | `a_detached_result_is_published_once` |
-| A deposed owner publishes nothing, and brings no older log back | `a_deposed_owner_writes_nothing` |
-| A standby takes over while the active gateway is still dead, frozen, cut off or without disk | Three faults in four last until the night is taken over; then `nothing_hangs` |
-| Losing a standby fails no query of the active gateway's | `losing_another_machine_than_its_gateway_fails_no_query` |
-| A remote attempt gives each row once, within the estimate | The checks of all results. No fault is aimed at one; `RemoteAttemptsTest` kills either end |
-
-These remain unchecked under faults:
-
-- That the fence, and not merely a quick exit, stops a deposed gateway. A gateway that wakes is dismissed within a second or two, and the new checks have rejected only made-up histories. `EpochFenceTest` holds the fence alone.
-- A night at a URL that is not detached, a follower, `cancel_night`, the limits of 6 and 20 losses, and a submitter's rights across a takeover.
-- The times of a takeover, a third gateway, and all that the earlier checks list below.
-
-### Changes to tests
-
-| Change | Verdict |
-|---|---|
-| A false error is a failed run, and the client makes the second (`d36315c`, `084eff2`) | **Stricter** in the harness: no blocks are set aside, and only `again.sql` may fail so. **Weaker** in that a lone query's failed run was held to no estimate, and `LostLayoutTest` no longer showed which way it ran. `Outcome` and that test now hold both. The harness still holds only a night's failed runs |
-| `CancellationTest` cancels through `Hypercube` when no job runs (`ef0ee45`) | **Weaker, as the product is.** Spark's own three ways no longer stop a query in a pass or while the layout is built. The guarantees say so |
-| `GatewaysTest`, and a forwarded query has two gateways (`4cd95db`, `9a8620e`, `2c0b2b2`) | **Weaker, as the product is:** a query that was sent to a standby now fails with either gateway. Only queries that the standby says it forwarded are excused. The kill no longer falls on a running query, which `detached` makes up for. The rest is stricter |
-| `Simulation` models moves (`1635538`, `62ccbab`) | **Stricter.** No assertion went but the one that some task declined. Its run of 20,000 rounds [still fails](remote-attempts.md) |
-| The night's tests (`aee0284` and later) | **As strict.** `NightTest` is unchanged, and the log's and the retry policy's cases moved whole |
-| `SchedulerStateMachineTest` and `StallDetectorTest` (`463e2e2`) | **As strict** for every rule that remains. The tests of `Admission`'s pause, `Traffic`'s lock and `QueryTemplate` went with those classes |
-| `InMemoryNetwork` relays on odd seeds (`e5a24ac`) | **Weaker:** half of the lost messages no longer took the direct way, which every cluster of up to 256 executors uses. Each seed now runs both ways |
-| `SimulatedNight` counts time at a straggler's pace (`555c88d`) | **Weaker:** one task on one slow machine stretched the limit to 480 h for the whole cluster. Time now counts at the cluster's mean pace, and the 9,800 smaller nights of the first 10,000 pass. Six of those take over 24 h. Five have one machine, which is 20 times slow, but seed 3337 has a healthy one beside two slow ones. The limit of a quarter of an hour without a task is stricter |
-| Errors are known by their type (`1ec982d`, `520cf03`) | **As strict.** A real connection that closes has replaced gRPC's words, though it need not give the status `UNKNOWN` |
-| `62fe65b` | **Sound** and stricter. `d36315c` has since removed its one allowance |
-| A query without a join need print no estimate | **Sound.** Such a query's report must still have no block, no round and no shuffled row |
-
 ## After the reduction of whole plans
 
 **It found four violations, all of the estimate's promise, and each has a fix.** In 98 faults and 5,133 results, no load was lost, no result was wrong, partial or of mixed

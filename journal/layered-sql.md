@@ -37,7 +37,7 @@ A group that is left in part can divide by a count of zero. We considered three 
 | Mark the wanted rows, and filter by the mark above each group | A column has to be threaded through Spark's plan, which is a rewrite of ours |
 | **Store the result, and after any error run the query as it was written** | Costs one small job, and only where something can raise |
 
-It also let us drop the rule that a single cell must have no key or filter that can fail. That second run has since [moved to the client](false-errors.md).
+It also let us drop the rule that a single cell must have no key or filter that can fail.
 
 ## Where it runs
 
@@ -68,6 +68,6 @@ Bounds, time zones, the merging of partial tuples, the dictionaries, the order o
 ## What is left
 
 - About one query in eight must group or number millions of rows before any bound applies. Spark's hash aggregate then waits for memory: comparing keys is a fifth of the tasks' time.
-  An aggregate of our own, over a shard's rows where they lie sorted by key, [gained nothing](profiling-the-layered-night.md).
+  An aggregate of our own, over a shard's rows where they lie sorted by key, would need no hash table.
 - A table gets at most three copies. A window by a fourth key, or by one that few queries use, is computed in full for every hop.
 - Each query is analysed and optimised when the batch is checked, and again when it runs.

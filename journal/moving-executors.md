@@ -1,7 +1,5 @@
 # Moving executors between gateways
 
-This mechanism has been removed. [One gateway is now active](one-active-gateway.md), and holds every executor.
-
 ## The problem
 
 An executor belongs to one driver, and a 4 GiB machine has room for one. A lone query should have them all, and two busy gateways

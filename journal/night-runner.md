@@ -1,7 +1,5 @@
 # The night runner: a thin client that trusts only published folders
 
-The night has since [moved into the gateway](night-without-a-client.md). What is said here of folders and of retries still holds.
-
 ## The problem
 
 A night is thousands of mostly sub-second queries, and must outlive a gateway or its own client. So each query must cost the runner

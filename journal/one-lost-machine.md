@@ -15,7 +15,7 @@ Each test is in `JoinStageSchedulerTest`. The last column is how many of 600 sim
 |---|---|--:|
 | An executor arrived between the plan and the estimate. Three executors need no reserve, but the round had seats for only two | Seats and reserve are reckoned from the same count | 7 |
 | A task gave in after declining for 20 s, and took a second cell | It waits ten minutes | 8 |
-| The machine came back, was idle and so took the lost cell, and was lost again | Whoever comes after a loss gets only what the slack covers (`TrustedExecutors`) | 4 |
+| The machine came back, was idle and so took the lost cell, and was lost again | Whoever comes after a loss gets only what the slack covers (`ClusterMembership`) | 4 |
 | The machine was not given up. Its tasks could not fetch a `GROUP BY`'s input, so Spark discarded a *healthy* executor's output, and its own too | Where cells are few, executors keep them on disk until the query ends, and make their output again without a fetch (`RecoveryAffinity`) | 192 |
 | Its map outputs broke off the others' fetches, which are charged again | The reserve and every grant reckon with that | 2 |
 

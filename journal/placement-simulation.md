@@ -40,8 +40,7 @@ and consumers stop early. A round takes about 10 ms.
 
 ## Limits
 
-The simulated scheduler offers free slots at random, and holds one query. Tasks no longer decline; [what replaced that](remote-attempts.md) is simulated too, but without
-its cost in time.
+The simulated scheduler offers free slots at random, and holds one query. It says nothing of how long declining takes under Spark's own.
 
 One of the 25,000 rounds (`-Drounds=25000`, seed 23457) still trips the limit of one hour. It has one cell, 16 seats and 16 one-core
 machines. The slack is all reserved for losing that cell's executor, so nobody may help, and that executor does the 16 slices alone. It

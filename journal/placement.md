@@ -20,7 +20,7 @@ where it landed; orphans do not wait, since whoever asks next gets them; and the
 fetch. The hard part is that Spark may accept any attempt at a partition. Sealing settles that; see `JoinStageScheduler`. `SliceAssigner` chooses the slices.
 
 We considered a task scheduler of our own, through Spark's cluster-manager hook, to refuse offers outright. It would not work on
-a stock Spark with one setting. Declining did, and cost us [a livelock](night-sharing.md). Tasks now [make remote attempts](remote-attempts.md) instead.
+a stock Spark with one setting. Declining does, and cost us [a livelock](night-sharing.md).
 
 ## Sub-grids always, or only after a loss?
 

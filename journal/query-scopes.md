@@ -27,8 +27,7 @@ The 34 GB itself was not reproduced, for lack of disk.
 | A job without tasks that stays active while a join is prepared | Spark has no such job, and one with a task takes a slot |
 | **Stand in front of the DAG scheduler's queue** (`JobInterceptor`) | Sees every cancellation and every job, before Spark does. It replaces one private variable, which Spark's own tests replace too |
 
-The last was built first, and has since been [removed](#without-the-interceptor). On the driver, an interrupt of the preparing thread ends every wait,
-so no wait needs a check of its own.
+Only the last was built. On the driver, an interrupt of the preparing thread then ends every wait, so no wait needs a check of its own.
 
 ## Who owns the files
 
@@ -61,39 +60,6 @@ Each is one run of 100 queries of `bench/varied.py`. The first night on each clu
 | The same | That night resumed, without its four unfiltered rings of five and eight | Complete in 100 s. Each disk peaked at 5.4 GB or less, and was empty afterwards |
 
 The first four rows ran with the median rule. The answers were not checked in these runs.
-
-## Without the interceptor
-
-`JobInterceptor` (last in `603f93b`) replaced the event loop of Spark's DAG scheduler, which no platform team would accept from an extension.
-It did four things, and each needed another way.
-
-| What it saw | Now | What was given up |
-|---|---|---|
-| A cancellation that found no job | The gateway and the shell call `Hypercube.cancelJobGroup` and its like. An interrupt fails the SQL execution, whose end a listener hears. A cancelled job fails its query with `CANCELLED`, after which nothing is tried in another way | Spark's own `cancelJobGroup` is lost if it finds no job, as it is while Spark plans |
-| Each job before it began, to take its leases | A listener takes them a moment later. Each task also claims the lease of what it reads, by one message to the driver | One round trip for each task |
-| A job's shuffles | The listener reads them from the job's stages | The shuffles below a cached DataFrame now stay with it. Spark aborts a stage whose shuffle is removed, and another query's job may be using them unheard |
-| Whether a job filled a cache | Before stored rows are freed, Spark's persistent RDDs are asked whether they are computed from them | Nothing. The rule is also more exact: reading some unrelated cache no longer keeps a query's rows |
-
-We looked again for a job that stays active without taking a slot, since that alone would let Spark's own cancellation through. None was built.
-
-| Option | Why not |
-|---|---|
-| A job with one sleeping task | It holds a slot that the query's next job may need. As many queries as slots would deadlock |
-| A task that asks for resources that no executor has | Local mode refuses it, and dynamic allocation would go looking for them |
-| A job with no partitions, posted to the scheduler directly | `cancelAllJobs` forgets such a job without failing it, and cancelling it afterwards throws in the scheduler's thread |
-
-We guessed that `cancelJobGroupAndFutureJobs` would at least stop a query at its next job. It does not: Spark 4.1 applies it to result jobs only,
-and adaptive execution submits a join as a map stage.
-
-A listener alone is not enough for the leases. It may hear that one job has ended when the next already reads the same tiles, and it would then
-reset the join under that job's tasks. `ScratchTest.tilesStayUnderAJobThatNobodyHasHeardOf` delays the listener to provoke this.
-A listener may also miss an end, if its queue overflows. A sweep each second therefore lets go for tasks that are gone and for the jobs of a query that is over.
-
-**A query was once cancelled while its layout was built.** We had guessed that the layout's jobs ran under the query's scope. They do not. The likely cause, which gives the same error, is the job
-that greets new executors before a layout is designed. It is cancelled when it finds no slot for five seconds, and any failed job stops its query.
-It now runs outside the scope. `BusyExecutorsTest` fails with `CANCELLED` without that.
-
-`faults/run cancellation` passed its 16 cases without the interceptor, in each of two runs on a computer loaded two to four times over. No case left a file or more than 0.08 busy cores.
 
 ## What is left
 

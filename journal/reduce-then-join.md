@@ -94,5 +94,5 @@ Not all covers pay. One took 47 core-seconds for three members. We choose them b
 ## What is left
 
 - The layout is now compressed and may outgrow the heap. [Storing the layout](storing-the-layout.md) says what is left there.
-- The tables are now sampled while the batch is checked. [The cold start](cold-start.md) says why the layout is not built then.
+- The layout could be built while the batch is still being checked.
 - The reducer ignores `<>`. A bound between atoms that share no key serves only for [what it implies](bounds.md#lags) between those that do.

@@ -3,8 +3,6 @@
 import workload
 from checker import answers, estimates
 
-OPTIMISTIC = "The plan is optimistic"
-
 
 def says(words):
     return lambda name, report: words in str(report)
@@ -27,9 +25,8 @@ def counts_a_quorum(name, report):
     return name == "bursts" and any(2 * scan["rows"] < scan["filtered_rows"] for scan in report["scans"])
 
 
-def ran_cautiously(name, report):
-    """Its optimistic plan fails, so this is a second run, or the client had not asked for such a plan."""
-    return name == "again" and OPTIMISTIC not in str(report)
+def is_stored(name, report):
+    return estimates.MAY_RUN_AGAIN in str(report) and estimates.RAN_AGAIN not in str(report)
 
 
 def groups_in_place(name, report):
@@ -48,8 +45,8 @@ def lost_its_table(name, report):
 PATHS = {
     "reduced through a union": passes_a_union,
     "reduced through windows and lookups": looks_up,
-    "had an optimistic plan": says(OPTIMISTIC),
-    "avoided a false error": ran_cautiously,
+    "stored its result": is_stored,
+    "ran again after a false error": says(estimates.RAN_AGAIN),
     "had a stage as a temporary table": has_table,
     "    and lost the layout": lost_its_table,
     "left its largest input in place": says("stays where it is"),

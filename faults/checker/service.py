@@ -4,9 +4,6 @@ import math
 
 from checker.estimates import night_runs
 
-OPTIMISTIC_PLAN_FAILED = "OPTIMISTIC_PLAN_FAILED"
-SECOND_RUN = "The first run failed"
-
 
 def reason(request):
     error = (request.reply.get("report") or {}).get("error")
@@ -17,32 +14,12 @@ def cluster_faults(case, began, ended):
     return [fault for fault in case.history.faults_between(began, ended) if fault.costs != "client"]
 
 
-def has_a_false_error(name):
-    """Only `queries/layered/again.sql` divides by zero on rows that it does not need."""
-    return name.rpartition("/")[2].partition("-")[0] == "again"
-
-
-def code_of(run):
-    return (run.get("error") or {}).get("code")
-
-
-def runs_that_must_succeed(history):
-    """All of the nights' runs but the first to meet a query's false error, provided that another run follows it."""
-    runs, excused = list(night_runs(history)), set()
-    for place, (label, began, ended, run) in enumerate(runs):
-        is_followed = any(later == label for later, *_ in runs[place + 1 : place + 2])
-        if code_of(run) == OPTIMISTIC_PLAN_FAILED and has_a_false_error(label) and is_followed and label not in excused:
-            excused.add(label)
-        else:
-            yield label, began, ended, run
-
-
 def failures(case):
     """Whatever the cluster did not complete, as (kind, label, reason, the faults at the time)."""
     for request in case.history.requests:
         if request.outcome not in ("complete", "killed", "hung"):
             yield request.kind, request, reason(request), cluster_faults(case, request.began, request.ended)
-    for label, began, ended, run in runs_that_must_succeed(case.history):
+    for label, began, ended, run in night_runs(case.history):
         faults = case.history.faults_between(began, ended if run.get("seconds") else math.inf)
         if run.get("error") and not any(fault.costs == "client" for fault in faults):
             yield "query", label, run["error"], faults
@@ -54,51 +31,36 @@ def nothing_fails_without_a_fault(case):
             yield f"{label}: {why}"
 
 
-def no_fault_is_taken_for_a_false_error(case):
-    for label, _, _, run in night_runs(case.history):
-        if code_of(run) == OPTIMISTIC_PLAN_FAILED and not has_a_false_error(label):
-            yield f"{label}: {run['error']}"
-    for query in case.history.of("query"):
-        ran_again = any(line.startswith(SECOND_RUN) for _, line in query.reply.get("printed", []))
-        if ran_again and not has_a_false_error(query.sent["name"]):
-            yield f"{query} ran a second time: {query.reply.get('notes', '')[-600:]}"
-
-
 def losing_one_worker_fails_no_query(case):
     for kind, label, why, faults in failures(case):
         if kind == "query" and [fault.costs for fault in faults] == ["worker"]:
             yield f"{label} met only {faults[0]}: {why}"
 
 
-def gateways_of(request):
-    """The one that it was sent to, and the active one if that was a standby. Empty if that is not known."""
-    return {request.sent.get("gateway"), *request.reply.get("forwarded_to", [])} - {None}
-
-
 def failed_queries(case):
-    """As (label, reason, its gateways if they are known, when it began, the faults at the time)."""
+    """As (label, reason, its gateway if that is known, when it began, the faults at the time)."""
     for request in case.history.of("query"):
         if request.outcome not in ("complete", "killed", "hung"):
             faults = cluster_faults(case, request.began, request.ended)
-            yield request, reason(request), gateways_of(request), request.began, faults
-    for label, began, ended, run in runs_that_must_succeed(case.history):
+            yield request, reason(request), request.sent.get("gateway"), request.began, faults
+    for label, began, ended, run in night_runs(case.history):
         faults = case.history.faults_between(began, ended if run.get("seconds") else math.inf)
         if run.get("error"):
-            yield label, run["error"], {run.get("gateway")} - {None}, began, faults
+            yield label, run["error"], run.get("gateway"), began, faults
 
 
-def spares(fault, gateways):
-    """Whether the fault took one machine at most, and surely not that of one of the gateways."""
+def spares(fault, gateway):
+    """Whether the fault took one machine at most, and surely not the gateway's."""
     if fault.costs != "machine":
         return fault.costs == "worker"
-    return fault.gateways is not None and (gateways.isdisjoint(fault.gateways) if gateways else not fault.gateways)
+    return fault.gateways is not None and (gateway not in fault.gateways if gateway else not fault.gateways)
 
 
 def losing_another_machine_than_its_gateway_fails_no_query(case):
     """A fault that was undone before the query began is not a second one, even if the cluster was still mending."""
-    for label, why, gateways, began, faults in failed_queries(case):
+    for label, why, gateway, began, faults in failed_queries(case):
         met = [fault for fault in faults if fault.healed >= began]
-        if faults and len(met) <= 1 and all(spares(fault, gateways) for fault in faults):
+        if faults and len(met) <= 1 and all(spares(fault, gateway) for fault in faults):
             yield f"{label} met only {(met or faults)[-1]}: {why}"
 
 
@@ -122,7 +84,7 @@ def a_broken_connection_is_never_a_plain_failure(case):
 
 def losing_one_machine_fails_no_night(case):
     for kind, label, why, faults in failures(case):
-        if kind in ("night", "submission") and len(faults) == 1 and faults[0].costs in ("worker", "machine"):
+        if kind == "night" and len(faults) == 1 and faults[0].costs in ("worker", "machine"):
             yield f"{label} met only {faults[0]}: {why}"
 
 
@@ -130,12 +92,11 @@ def failures_are_reported_as_documented(case):
     for request in case.history.requests:
         if "exit" in request.reply:
             code, report = request.reply["exit"], request.reply["report"]
-            success = "accepted" if request.kind == "submission" else "complete"
             if code not in ((0, 1, 3, 4) if request.kind == "load" else (0, 1, 3)):
                 yield f"{request} was good input, and ended with exit code {code}: {reason(request)}"
             elif (
                 not report
-                or report.get("status") != ("failed" if code else success)
+                or report.get("status") != ("failed" if code else "complete")
                 or code
                 and "error" not in report
             ):
@@ -153,7 +114,6 @@ def nothing_hangs(case):
 
 CHECKS = (
     nothing_fails_without_a_fault,
-    no_fault_is_taken_for_a_false_error,
     losing_one_worker_fails_no_query,
     losing_another_machine_than_its_gateway_fails_no_query,
     the_command_line_outlives_its_gateway,

@@ -63,13 +63,6 @@ class CommandLine:
             }
         return request
 
-    def detach(self, name, queries, url, **settings):
-        """Two queries at a time make the night last long enough to be struck."""
-        with self.recorder.request("submission", self.name, name=name, **settings) as request:
-            options = ["--out", url, "--detach", "--parallel", 2, *setting(**settings)]
-            request.reply = self._run(request, "night", queries, *options)
-        return request
-
     def kill(self, request_id):
         """Whether the client was still running, and died of it."""
         process = self.running.get(request_id)

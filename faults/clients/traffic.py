@@ -106,19 +106,15 @@ class Traffic:
 
     def _night(self, name, names, **settings):
         """Resumes the night until it is complete."""
-        queries = self._write_night(name, names)
-        deadline = time.time() + 2 * HANG_SECONDS
-        while not self.command_line.night(name, queries, **settings).complete and time.time() < deadline:
-            time.sleep(1)
-
-    def _write_night(self, name, names):
         queries = self.recorder.folder / "nights" / name
         for place, query in enumerate(names):
             # A third analyst asks everything again, so that results are also copied while faults strike.
             for analyst, comment in ((f"analyst-{place % 2}", ""), ("analyst-2", "-- again\n")):
                 (queries / analyst).mkdir(parents=True, exist_ok=True)
                 (queries / analyst / f"{query}.sql").write_text(comment + workload.sql(query))
-        return queries
+        deadline = time.time() + 2 * HANG_SECONDS
+        while not self.command_line.night(name, queries, **settings).complete and time.time() < deadline:
+            time.sleep(1)
 
     def _query(self, client, dice, queries=workload.QUERIES):
         name, workers = dice.choice(sorted(queries)), dice.choice(WORKERS)

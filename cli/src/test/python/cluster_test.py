@@ -126,7 +126,7 @@ class CrashingQueries(OnACluster):
             return str(error)
 
     def test_a_query_that_exhausts_one_gateway_never_runs_at_the_other(self):
-        other, home = sorted(self.cluster.processes(role="gateway"), key=lambda gateway: gateway["leader"])
+        other, home = self.cluster.processes(role="gateway")
         threads = ThreadPoolExecutor()
         stock = threads.submit(self.send, self.SLOW.format(1), home)
         self.cluster.wait_until(lambda: self.cluster.running_queries(home) == 1)

@@ -92,7 +92,7 @@ class LocalCluster:
             return int(re.search(rb"^hypercube_queries_running (\d+)", connection.getresponse().read(), re.M)[1])
 
     def query(self, sql, *gateways):
-        """Through ./hypercube, which prefers the active gateway."""
+        """Through ./hypercube, which prefers the first gateway if that holds executors."""
         url = "sc://" + ",".join(f"{gateway['address']}:15002" for gateway in gateways)
         command = [LAUNCHER, "query", sql, "--connect", url, "--json"]
         return json.loads(subprocess.run(command, stdout=subprocess.PIPE, timeout=900).stdout)

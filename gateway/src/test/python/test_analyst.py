@@ -125,6 +125,8 @@ def test_own_results_can_be_written_and_read(ann):
     home = ann.sql("CALL whoami()").first().results
     ann.sql("CALL run(:sql, out => 'night/rings')", {"sql": TRIANGLES})
     assert ann.read.parquet(f"{home}/night/rings").first().rings == 3 * ACCOUNTS
+    ann.sql("CALL copy_result('night/rings', 0, 'night/again', '{}')")
+    assert ann.read.parquet(f"{home}/night/again").first().rings == 3 * ACCOUNTS
     ann.table("edges").write.parquet(f"{home}/copy")
     assert ann.read.parquet(f"{home}/copy").count() == 2 * ACCOUNTS
     ann.sql("CALL save('night/note', 'done')")

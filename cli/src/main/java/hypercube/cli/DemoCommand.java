@@ -9,16 +9,15 @@ import hypercube.cli.client.PreviewReply;
 import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.client.PublishedVersion;
 import hypercube.cli.client.QueryRequest;
-import hypercube.cli.night.NightRequest;
-import hypercube.cli.night.QueryFiles;
+import hypercube.cli.night.BatchOptions;
+import hypercube.cli.night.BatchQuery;
+import hypercube.cli.night.BatchRunner;
+import hypercube.cli.night.BatchSummary;
 import hypercube.cli.terminal.ResultTable;
-import hypercube.spark.night.BatchOptions;
-import hypercube.spark.night.BatchSummary;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -74,7 +73,7 @@ final class DemoCommand extends ClientCommand {
         tell.accept((rings.table().in(ResultTable.OutputFormat.TABLE) + rings.summary()).indent(3));
 
         tell.accept("4. Run a small night, for %d analysts.".formatted(NIGHT.size()));
-        var night = night(folder, gateways, console);
+        var night = night(folder, version, gateways, console);
         if (night.error() != null) {
             throw night.error().exception();
         }
@@ -98,7 +97,8 @@ final class DemoCommand extends ClientCommand {
         }
     }
 
-    private BatchSummary night(Path folder, FailoverSession gateways, Console console) throws IOException {
+    private BatchSummary night(Path folder, long version, FailoverSession gateways, Console console)
+            throws IOException {
         var batch = folder.resolve("batch");
         for (var analyst : NIGHT.entrySet()) {
             var analystFolder = Files.createDirectories(batch.resolve(analyst.getKey()));
@@ -107,8 +107,9 @@ final class DemoCommand extends ClientCommand {
             }
         }
         var out = new LocalResultFolder(folder.resolve("results"));
-        var patience = Duration.ofSeconds(BatchOptions.PATIENCE_SECONDS);
-        return new NightRequest(QueryFiles.asJson(batch), out, Map.of(), patience).run(gateways, console.progress());
+        return new BatchRunner(
+                        BatchQuery.allIn(batch), out, BatchOptions.usualFor(version), gateways, console.progress())
+                .run();
     }
 
     private String sql(String resource) throws IOException {

@@ -6,7 +6,6 @@ import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.client.QueryRequest;
 import hypercube.gateway.Json;
 import java.io.IOException;
-import java.util.function.Function;
 import org.apache.spark.sql.Row;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -28,14 +27,10 @@ final class ExplainCommand extends ClientCommand {
         String sql = query.sql();
         options.applyTo(gateways);
         Row answer = gateways.withFailover(gateway -> {
-            Function<QueryRequest, Row> call = run -> watcher.follow(
-                            gateway,
-                            run.id(),
-                            () -> gateway.call(analyze ? "explain_analyze" : "explain", run.arguments()))
+            var run = QueryRequest.of(sql);
+            var procedure = analyze ? "explain_analyze" : "explain";
+            return watcher.follow(gateway, run.id(), () -> gateway.call(procedure, run.arguments()))
                     .get(0);
-            return analyze
-                    ? QueryRequest.of(sql).optimistically(gateways.progress(), call)
-                    : call.apply(QueryRequest.of(sql));
         });
         console.result(Json.read(answer.getString(0), ObjectNode.class), answer.getAs("text"));
     }

@@ -1,9 +1,9 @@
 package hypercube.cli;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.store.disk.LocationParser;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;

@@ -4,21 +4,17 @@ import hypercube.cli.client.FailoverSession;
 import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.client.ResultDestination;
 import hypercube.cli.night.BatchExplanation;
-import hypercube.cli.night.NightRequest;
-import hypercube.cli.night.QueryFiles;
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
-import hypercube.spark.night.BatchOptions;
-import hypercube.store.disk.LocationParser;
+import hypercube.cli.night.BatchOptions;
+import hypercube.cli.night.BatchQuery;
+import hypercube.cli.night.BatchRunner;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalTime;
-import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
@@ -54,14 +50,8 @@ final class NightCommand extends ClientCommand {
             names = "--deadline",
             paramLabel = "06:00",
             converter = TimeOfDay.class,
-            description = "The local time by which the night should end. A late night still runs to its end.")
+            description = "The local time to hold the forecast against. A late night still runs to its end.")
     LocalTime deadline;
-
-    @Option(
-            names = "--detach",
-            description =
-                    "Return once the cluster has accepted the night, which then needs no client. --out must be a URL.")
-    boolean detach;
 
     @Mixin
     QueryOptions options;
@@ -75,7 +65,7 @@ final class NightCommand extends ClientCommand {
             names = "--parallel",
             paramLabel = "N",
             converter = PositiveNumberConverter.Count.class,
-            description = "Queries in flight at once (default: as many as keep the cores busy).")
+            description = "Queries in flight at once (default: by the cluster's cores).")
     Integer parallel;
 
     @Option(
@@ -99,45 +89,42 @@ final class NightCommand extends ClientCommand {
 
     @Override
     void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
-        if (!explain && out == null) {
+        var terms = new BatchOptions(
+                Optional.ofNullable(options.version),
+                Optional.ofNullable(deadline),
+                options.pairwise,
+                options.reduces(),
+                !noShare,
+                Optional.ofNullable(parallel),
+                Duration.ofSeconds(patienceSeconds));
+        if (explain) {
+            explain(terms, console, gateways, watcher);
+        } else if (out == null) {
             throw new CodedException(ErrorCode.BAD_OPTION, "A night needs --out DIR for its results.");
-        } else if (!explain && detach && (gateways.isEmbedded() || !LocationParser.isUrl(out))) {
-            throw new CodedException(
-                    ErrorCode.BAD_OPTION, "--detach needs a cluster, and a URL for --out that the cluster can write.");
-        }
-        String queries = QueryFiles.asJson(batch);
-        Optional<NightRequest> night = explain ? Optional.empty() : Optional.of(request(queries));
-        options.applyTo(gateways);
-        gateways.set("spark.hypercube.share", !noShare);
-        if (night.isEmpty()) {
-            var plan = BatchExplanation.of(queries, deadlineHere(), gateways, watcher);
-            console.result(plan.fields(), plan.text());
-            plan.error().ifPresent(why -> {
-                throw why.exception();
-            });
-        } else if (detach) {
-            night.get().detach(gateways);
-            console.result(
-                    Map.of("status", "accepted", "out", night.get().out().toString()),
-                    "The cluster has accepted the night. To follow it, run the same command without --detach.");
         } else {
-            var summary = night.get().run(gateways, console.progress());
-            console.result(summary, summary.text());
-            if (summary.error() != null) {
-                throw summary.error().exception();
-            }
+            run(terms, console, gateways);
         }
     }
 
-    private NightRequest request(String queries) {
-        var arguments = new HashMap<String, Object>();
-        deadlineHere().ifPresent(time -> arguments.put("deadline", time));
-        Optional.ofNullable(parallel).ifPresent(count -> arguments.put("parallel", count));
-        return new NightRequest(queries, ResultDestination.of(out), arguments, Duration.ofSeconds(patienceSeconds));
+    private void explain(BatchOptions terms, Console console, FailoverSession gateways, ProgressWatcher watcher)
+            throws IOException {
+        var queries = BatchQuery.allIn(batch);
+        options.applyTo(gateways);
+        var plan = BatchExplanation.of(queries, terms, gateways, watcher);
+        console.result(plan.fields(), plan.text());
+        plan.error().ifPresent(why -> {
+            throw why.exception();
+        });
     }
 
-    /** The gateway's clock may be in another zone. */
-    private Optional<String> deadlineHere() {
-        return Optional.ofNullable(deadline).map(time -> time + " " + ZoneId.systemDefault());
+    private void run(BatchOptions terms, Console console, FailoverSession gateways) throws IOException {
+        var night = new BatchRunner(
+                BatchQuery.allIn(batch), ResultDestination.of(out), terms, gateways, console.progress());
+        options.applyTo(gateways);
+        var summary = night.run();
+        console.result(summary, summary.text());
+        if (summary.error() != null) {
+            throw summary.error().exception();
+        }
     }
 }

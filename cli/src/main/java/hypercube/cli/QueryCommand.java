@@ -75,23 +75,16 @@ final class QueryCommand extends ClientCommand {
                     preview.table().in(format));
             console.note(preview.summary());
         } else {
-            var report = QueryRequest.of(sql)
-                    .announced()
-                    .optimistically(
-                            gateways.progress(), run -> publish(run, ResultDestination.of(out), gateways, watcher));
+            var report = publish(sql, ResultDestination.of(out), gateways, watcher);
             console.result(report, PreviewReply.summary(report) + " The result is in " + out + ".");
         }
     }
 
     private PreviewReply preview(String sql, FailoverSession gateways, ProgressWatcher watcher) {
         return gateways.withFailover(gateway -> {
+            var run = QueryRequest.of(sql).announced();
             var stopwatch = stopwatch();
-            var preview = QueryRequest.of(sql)
-                    .announced()
-                    .optimistically(
-                            gateways.progress(),
-                            run -> watcher.follow(
-                                    gateway, run.id(), () -> PreviewReply.of(gateway, run, format, maxRows)));
+            var preview = watcher.follow(gateway, run.id(), () -> PreviewReply.of(gateway, run, format, maxRows));
             stopwatch.accept(preview.report());
             return preview;
         });
@@ -100,21 +93,19 @@ final class QueryCommand extends ClientCommand {
     /** A run whose result is written like the last one's, and then thrown away. */
     private ObjectNode runAndDiscard(String sql, FailoverSession gateways, ProgressWatcher watcher) {
         return gateways.withFailover(gateway -> {
+            var run = QueryRequest.of(sql).announced();
             var stopwatch = stopwatch();
-            var answer = QueryRequest.of(sql)
-                    .announced()
-                    .optimistically(
-                            gateways.progress(),
-                            run -> watcher.follow(gateway, run.id(), () -> gateway.call("run", run.arguments())));
+            var answer = watcher.follow(gateway, run.id(), () -> gateway.call("run", run.arguments()));
+            gateway.call("release", Map.of("id", run.id()));
             var report = Json.read(answer.get(0).getAs("report"), ObjectNode.class);
-            gateway.call("release", Map.of("id", report.get("id").asText()));
             stopwatch.accept(report);
             return report;
         });
     }
 
     private ObjectNode publish(
-            QueryRequest run, ResultDestination destination, FailoverSession gateways, ProgressWatcher watcher) {
+            String sql, ResultDestination destination, FailoverSession gateways, ProgressWatcher watcher) {
+        var run = QueryRequest.of(sql).announced();
         var tried = new AtomicBoolean();
         return gateways.withFailover(gateway -> {
             // A gateway may have been lost between publishing and saying so.

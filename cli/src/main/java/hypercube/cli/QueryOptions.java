@@ -1,8 +1,8 @@
 package hypercube.cli;
 
 import hypercube.cli.client.FailoverSession;
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import picocli.CommandLine.Option;
@@ -31,6 +31,10 @@ final class QueryOptions {
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A session setting; see docs/settings.md.")
     Map<String, String> settings = new LinkedHashMap<>();
+
+    boolean reduces() {
+        return !noReduce && !"false".equalsIgnoreCase(settings.get(REDUCE));
+    }
 
     void applyTo(FailoverSession gateways) {
         settings.forEach((key, value) -> {

@@ -1,54 +1,61 @@
 package hypercube.gateway;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
-import hypercube.store.disk.StorageOutage;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.commons.lang3.exception.ExceptionUtils;
-import org.apache.spark.SparkContext;
-import org.apache.spark.SparkException;
 import org.apache.spark.SparkThrowable;
-import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.sql.AnalysisException;
+import org.sparkproject.connect.grpc.StatusRuntimeException;
 
-/**
- * What went wrong, as one code and one message, whether it was thrown here, on an executor or behind a gateway.
- *
- * <p>Our own errors bring their code. Those of Spark and Hadoop get one by their type, error condition or SQLSTATE.
- */
+/** What went wrong, as one code and one message, whether it was thrown here, on an executor or behind a gateway. */
 public record CodedFailure(ErrorCode code, String message) {
+    private static final int MAX_CAUSES = 20;
+
+    private static final Pattern STORAGE = Pattern.compile("BlockMissingException|Could not obtain block"
+            + "|SafeModeException|StandbyException|NotReplicatedYetException|minReplication nodes"
+            + "|All datanodes .* are bad|Failed to replace a bad datanode|Call From .* failed on");
+    private static final Pattern BAD_SETTING =
+            Pattern.compile("IllegalArgumentException: spark\\.hypercube\\.\\w+ must be |\\[INVALID_CONF_VALUE");
+    private static final Pattern LOST_GATEWAY = Pattern.compile("\\b(UNAVAILABLE|DEADLINE_EXCEEDED):"
+            + "|RETRIES_EXCEEDED|INVALID_HANDLE\\.|INTERNAL: (RST_STREAM|Encountered end-of-stream|Connection closed)"
+            + "|StatusRuntimeException: (UNKNOWN\\b|INTERNAL: (http2 exception|Abrupt GOAWAY))");
+
+    /** Nothing but stopping interrupts the thread that creates and serialises tasks. */
+    private static final Pattern STOPPED_SPARK = Pattern.compile("stopped SparkContext|Spark was stopped"
+            + "|SparkContext (was shut down|has been shutdown)|Task (creation|serialization) failed: \\S*Interrupt");
+
     public static CodedFailure of(Throwable thrown) {
+        List<Throwable> causes = Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+                .limit(MAX_CAUSES)
+                .toList();
         return CodedException.in(thrown)
                 .map(coded -> new CodedFailure(coded.code(), coded.reason()))
-                .orElseGet(() -> ofForeign(thrown));
+                .or(() -> causes.stream()
+                        .filter(CertificateException.class::isInstance)
+                        .findFirst()
+                        .map(CodedFailure::untrusted))
+                .or(() -> causes.stream()
+                        .flatMap(cause -> recognise(cause).stream())
+                        .findFirst())
+                .orElseGet(() -> new CodedFailure(ErrorCode.FAILED, firstLine(thrown)));
     }
 
-    /**
-     * For work that ran on this Spark. One that is stopping breaks work in any of many ways, and all of that may be sent to
-     * another gateway, but for a load that may have been published.
-     *
-     * <p>A code that is found only in an error's text may be quoted from a query or its data. It is believed only if it fails
-     * that query alone, since the others can stop a whole night.
-     */
-    public static CodedFailure of(Throwable thrown, SparkContext spark) {
-        CodedFailure claimed = of(thrown);
-        boolean isBelieved = ExceptionUtils.indexOfType(thrown, CodedException.class) >= 0
-                || claimed.exitCode() == ErrorCode.FAILED.exitCode();
-        CodedFailure seen = isBelieved ? claimed : ofForeign(thrown);
-        return spark.isStopped() && seen.code != ErrorCode.OUTCOME_UNKNOWN
-                ? new CodedFailure(ErrorCode.GATEWAY_UNAVAILABLE, "The gateway is stopping: " + firstLine(thrown))
-                : seen;
+    public static CodedFailure ofStoppingGateway(Throwable thrown) {
+        return new CodedFailure(ErrorCode.GATEWAY_UNAVAILABLE, "The gateway is stopping: " + firstLine(thrown));
     }
 
     public int exitCode() {
         return code.exitCode();
     }
 
+    /** Whether the same request may succeed later, or at another gateway. */
     public boolean passing() {
-        return code.isPassing();
+        return exitCode() == 3 || code == ErrorCode.SLACK_EXHAUSTED || code == ErrorCode.WORKERS_LOST;
     }
 
     public CodedException exception() {
@@ -59,57 +66,54 @@ public record CodedFailure(ErrorCode code, String message) {
         return new CodedException(code, message, cause);
     }
 
-    private static CodedFailure ofForeign(Throwable thrown) {
-        List<Throwable> causes = ExceptionUtils.getThrowableList(thrown);
-        Throwable root = causes.get(causes.size() - 1);
-        if (FullDisk.hasCaused(thrown)) {
-            return new CodedFailure(ErrorCode.DISK_FULL, "A disk is full: " + firstLine(root));
-        }
-        return causes.stream()
-                .flatMap(cause -> recognise(cause).stream())
-                .findFirst()
-                .orElseGet(() -> StorageOutage.hasCaused(thrown)
-                        ? new CodedFailure(
-                                ErrorCode.STORAGE_UNAVAILABLE, "Too few storage nodes answer: " + firstLine(root))
-                        : new CodedFailure(ErrorCode.FAILED, firstLine(thrown)));
-    }
-
     private static Optional<CodedFailure> recognise(Throwable cause) {
-        if (hasCondition(cause, "INVALID_CONF_VALUE")) {
+        String text = cause.toString();
+        if (LOST_GATEWAY.matcher(text).find()) {
+            return found(ErrorCode.GATEWAY_UNAVAILABLE, "The gateway does not answer: " + firstLine(cause));
+        }
+        if (STOPPED_SPARK.matcher(text).find()) {
+            return Optional.of(ofStoppingGateway(cause));
+        }
+        if (cause instanceof AnalysisException analysis) {
+            return found(ErrorCode.BAD_SQL, gist(analysis.getMessage()));
+        }
+        if (BAD_SETTING.matcher(text).find()) {
             return found(ErrorCode.BAD_OPTION, firstLine(cause));
-        } else if (cause instanceof AnalysisException || isDataError(cause)) {
-            return found(ErrorCode.BAD_SQL, gist(cause.getMessage()));
-        } else if (cause instanceof InterruptedException
-                || hasCondition(cause, "OPERATION_CANCELED")
-                || hasCondition(cause, "SPARK_JOB_CANCELLED")) {
+        }
+        if (cause instanceof InterruptedException
+                || text.matches("(?s).*\\[(OPERATION_CANCELED|SPARK_JOB_CANCELLED)].*")) {
             return found(ErrorCode.CANCELLED, "The query was cancelled.");
-        } else if (cause instanceof FetchFailedException || isAbortedWithoutAnError(cause)) {
+        }
+        // Java tells ENOSPC from other failures to write only by the system's own words.
+        if (text.contains("No space left on device")) {
+            return found(ErrorCode.DISK_FULL, "A disk is full: " + firstLine(cause));
+        }
+        if (STORAGE.matcher(text).find()) {
+            return found(ErrorCode.STORAGE_UNAVAILABLE, "Too few storage nodes answer: " + firstLine(cause));
+        }
+        if (text.matches("(?s).*(ExecutorLostFailure|FetchFailed|Master removed our application).*")) {
             return found(ErrorCode.WORKERS_LOST, "Workers kept failing under the query: " + firstLine(cause));
+        }
+        if (cause instanceof SparkThrowable spark && isDataError(spark)) {
+            return found(ErrorCode.BAD_SQL, gist(cause.getMessage()));
+        }
+        if (cause instanceof StatusRuntimeException && text.contains("CANCELLED:")) {
+            return found(ErrorCode.GATEWAY_UNAVAILABLE, "The connection to the gateway broke: " + firstLine(cause));
         }
         return Optional.empty();
     }
 
-    /** Also any of its subconditions. */
-    private static boolean hasCondition(Throwable cause, String condition) {
-        return cause instanceof SparkThrowable spark && (spark.getCondition() + ".").startsWith(condition + ".");
+    private static CodedFailure untrusted(Throwable certificate) {
+        return new CodedFailure(
+                ErrorCode.BAD_CREDENTIALS,
+                "The gateway's certificate is not trusted: %s. Give the cluster's own after the last gateway, as /;ca=FILE."
+                        .formatted(firstLine(certificate)));
     }
 
     /** SQL's class 22: a division by zero, a cast that fails, and their kin. */
-    private static boolean isDataError(Throwable cause) {
-        return cause instanceof SparkThrowable spark
-                && spark.getCondition() != null
-                && String.valueOf(spark.getSqlState()).startsWith("22");
-    }
-
-    /**
-     * Spark gives an aborted job the error of its last task as the cause. There is none if the tasks were lost with their
-     * executors or their inputs, and Spark has neither a type nor a condition for that.
-     */
-    private static boolean isAbortedWithoutAnError(Throwable cause) {
-        return cause.getClass() == SparkException.class
-                && cause.getCause() == null
-                && Stream.of(cause.getStackTrace())
-                        .anyMatch(frame -> frame.getMethodName().equals("abortStage"));
+    private static boolean isDataError(SparkThrowable thrown) {
+        return thrown.getCondition() != null
+                && String.valueOf(thrown.getSqlState()).startsWith("22");
     }
 
     private static Optional<CodedFailure> found(ErrorCode code, String message) {

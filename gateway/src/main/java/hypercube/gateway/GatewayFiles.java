@@ -46,11 +46,6 @@ public final class GatewayFiles {
         FileUtil.rename(of(target), source, target, Rename.NONE);
     }
 
-    /** Atomically puts a file in the place of another, if there is one. */
-    public static void renameOver(Path source, Path target) throws IOException {
-        FileUtil.rename(of(target), source, target, Rename.OVERWRITE);
-    }
-
     public static VerifiedOutput create(Path file) throws IOException {
         return VerifiedOutput.of(of(file), file, of(file).create(file));
     }
@@ -81,7 +76,7 @@ public final class GatewayFiles {
     public static void replace(Path file, String text) throws IOException {
         var draft = new Path(file.getParent(), "." + UUID.randomUUID());
         write(draft, text.getBytes(StandardCharsets.UTF_8));
-        renameOver(draft, file);
+        FileUtil.rename(of(file), draft, file, Rename.OVERWRITE);
     }
 
     public static byte[] read(Path file, long offset, int maxBytes) throws IOException {

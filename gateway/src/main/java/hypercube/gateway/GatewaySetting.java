@@ -10,11 +10,8 @@ public enum GatewaySetting {
     NAME("gateway.name", "embedded", "The gateway's name in metrics and in the audit log. No two may share one."),
     HOST("gateway.host", "127.0.0.1", "The address that the gateway listens on."),
     PORT("gateway.port", "15002", "The port for Spark Connect clients."),
-    HTTP_PORT("gateway.httpPort", "15003", "The port for `/ready` and `/metrics`."),
-    ZOOKEEPER(
-            "gateway.zookeeper",
-            "",
-            "The `host:port` of each ZooKeeper through which gateways elect the active one. Unless set, this is the only gateway."),
+    HTTP_PORT("gateway.httpPort", "15003", "The port for `/ready`, `/metrics` and the other gateways."),
+    PEERS("gateway.peers", "", "The `host:httpPort` of every gateway, with commas between."),
     MACHINES("gateway.machines", "1", "How many machines of the cluster run a worker."),
     PATIENCE(
             "gateway.patience",
@@ -54,7 +51,7 @@ public enum GatewaySetting {
             "",
             "The `host:port` of the other gateways' supervisors, which know of their crashes, with commas between."),
     SUPERVISOR_PASSWORD("gateway.supervisorPassword", "", "What those supervisors must be shown."),
-    QUERIES("gateway.queries", "128", "How many queries a gateway runs at once. Others wait their turn."),
+    QUERIES("gateway.queries", "64", "How many queries a gateway runs at once. Others wait their turn."),
     ANALYST_QUERIES(
             "gateway.analyst.queries",
             "4",
@@ -69,7 +66,11 @@ public enum GatewaySetting {
     MIN_WORKERS("gateway.minWorkers", "1", "With fewer machines than this, queries and loads wait."),
     WORKER_WAIT("gateway.workerWait", "60s", "How long a query or a load waits for workers before it is refused."),
     QUEUE_WAIT("gateway.queueWait", "5m", "How long a query waits for its turn before it is refused."),
-    QUERY_TIMEOUT("gateway.queryTimeout", "12h", "How long a query or a load may run.");
+    QUERY_TIMEOUT("gateway.queryTimeout", "12h", "How long a query or a load may run."),
+    LINGER(
+            "gateway.linger",
+            "24h",
+            "How long an idle gateway keeps its warm executors while no other gateway wants them.");
 
     private final String key;
     private final String fallback;

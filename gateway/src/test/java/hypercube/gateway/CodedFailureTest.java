@@ -1,26 +1,20 @@
 package hypercube.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import hypercube.core.error.ErrorCode;
 import hypercube.gateway.client.SessionFactory;
+import hypercube.store.error.ErrorCode;
 import java.io.Externalizable;
-import java.io.IOException;
 import java.io.ObjectInput;
 import java.io.ObjectOutput;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.apache.commons.lang3.exception.ExceptionUtils;
-import org.apache.commons.lang3.function.Failable;
-import org.apache.hadoop.conf.Configuration;
+import org.apache.spark.SparkException;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.VoidFunction;
 import org.apache.spark.sql.api.java.UDF0;
@@ -47,8 +41,8 @@ class CodedFailureTest {
         }
         spark.stop();
 
-        assertLost(spark, running::join);
-        assertLost(spark, () -> spark.range(1).collectAsList());
+        assertLost(running::join);
+        assertLost(() -> spark.range(1).collectAsList());
     }
 
     /** Spark stops its scheduler's thread by an interruption, which fails the job that the thread is submitting. */
@@ -64,7 +58,7 @@ class CodedFailureTest {
         HoldsUpTheScheduler.HELD.await();
         spark.stop();
 
-        assertLost(spark, running::join);
+        assertLost(running::join);
     }
 
     /** A query that is still being planned then fails in any of many ways, such as a NullPointerException. */
@@ -87,62 +81,20 @@ class CodedFailureTest {
         spark.stop();
         stopped.countDown();
 
-        assertCode(ErrorCode.GATEWAY_UNAVAILABLE, running::join);
+        assertLost(running::join);
     }
 
     /** Whatever the request was, it may have been carried out. */
     @Test
-    void aConnectionThatClosesUnderARequestIsALostGateway() throws IOException {
-        try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            var hungUp = CompletableFuture.runAsync(Failable.asRunnable(() -> {
-                try (var connection = server.accept()) {
-                    connection.getInputStream().read();
-                }
-            }));
-            var client = SessionFactory.remote("sc://127.0.0.1:" + server.getLocalPort());
-            assertCode(ErrorCode.GATEWAY_UNAVAILABLE, () -> SessionFactory.call(client, "CALL gateway()", Map.of()));
-            hungUp.join();
-        }
-    }
-
-    @Test
-    void aFullDiskIsKnownByWhatTheSystemSays() {
-        assertCode(ErrorCode.DISK_FULL, () -> Files.writeString(Path.of("/dev/full"), "x"));
-    }
-
-    @Test
-    void aNameNodeThatDoesNotAnswerIsUnavailableStorage() {
-        assertCode(ErrorCode.STORAGE_UNAVAILABLE, () -> {
-            var file = new org.apache.hadoop.fs.Path("hdfs://127.0.0.1:1/file");
-            file.getFileSystem(new Configuration()).getFileStatus(file);
+    void aConnectionThatClosesUnderARequestIsALostGateway() {
+        assertLost(() -> {
+            throw new SparkException("org.sparkproject.connect.grpc.StatusRuntimeException: UNKNOWN: channel closed");
         });
     }
 
-    @Test
-    void wordsInTheDataAreNoFault() {
-        try (var spark = SparkSession.builder()
-                .master("local[1]")
-                .config("spark.ui.enabled", false)
-                .create()) {
-            for (var words : List.of("No space left on device", "UNAVAILABLE: x", "FetchFailed", "SafeModeException")) {
-                var sql = "SELECT CAST('%s' || id AS INT) FROM range(1)".formatted(words);
-                assertCode(ErrorCode.BAD_SQL, () -> spark.sql(sql).collectAsList());
-            }
-            var parsed =
-                    "SELECT from_csv('No space left on device,' || id, 'a INT', map('maxColumns', '1')) FROM range(1)";
-            assertFalse(FullDisk.hasCaused(
-                    assertThrows(Exception.class, () -> spark.sql(parsed).collectAsList())));
-        }
-    }
-
-    private static void assertLost(org.apache.spark.sql.SparkSession spark, Executable query) {
-        var failure = CodedFailure.of(assertThrows(Exception.class, query), spark.sparkContext());
+    private static void assertLost(Executable query) {
+        var failure = CodedFailure.of(assertThrows(Exception.class, query));
         assertEquals(ErrorCode.GATEWAY_UNAVAILABLE, failure.code(), failure.message());
-    }
-
-    private static void assertCode(ErrorCode expected, Executable work) {
-        var failure = CodedFailure.of(assertThrows(Exception.class, work));
-        assertEquals(expected, failure.code(), failure.message());
     }
 
     /** A task that the scheduler's thread never finishes serialising. */

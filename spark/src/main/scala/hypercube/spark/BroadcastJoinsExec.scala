@@ -1,26 +1,16 @@
 package hypercube.spark
 
-import hypercube.spark.driver.ExecutionFigure
 import hypercube.spark.inplace.PassThroughExec
 import hypercube.spark.recognise.BroadcastBlock
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.execution.{SparkPlan, UnaryExecNode}
-import org.apache.spark.sql.execution.metric.SQLMetric
 
 /** Gives the rows of a block's broadcast joins as they are, in the same generated loop, and charges their executors. */
 final case class BroadcastJoinsExec(child: SparkPlan)(@transient private val block: BroadcastBlock)
     extends PassThroughExec {
-  @transient private lazy val shown = new OperatorMetrics(sparkContext, ExecutionFigure.OfBroadcast)
-
-  @transient private lazy val execution = {
-    val run = PreparedJoins.broadcast(session, block, None)
-    shown.follow(run.progress)
-    run
-  }
-
-  override lazy val metrics: Map[String, SQLMetric] = shown.driverSide
+  @transient private lazy val execution = PreparedJoins.broadcast(session, block, None)
 
   override protected def reading(input: RDD[InternalRow]): RDD[InternalRow] = execution.charged(input)
 

@@ -1,7 +1,6 @@
 package hypercube.spark
 
 import hypercube.spark.codegen.ColumnarRowView
-import hypercube.spark.driver.ExecutionFigure
 import hypercube.spark.recognise.{CubeJoin, GroupedOutput, Materialized, MultiJoin, SharedSubplan}
 import hypercube.spark.rules.{BlockExec, EngineExec}
 import org.apache.spark.rdd.RDD
@@ -9,7 +8,6 @@ import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, SinglePartition}
 import org.apache.spark.sql.execution.LeafExecNode
-import org.apache.spark.sql.execution.metric.SQLMetric
 
 /** Runs a [[CubeJoin]]. */
 final case class CubeJoinExec(
@@ -19,11 +17,7 @@ final case class CubeJoinExec(
     isSingleCell: Boolean)(@transient private val logical: CubeJoin)
     extends LeafExecNode
     with BlockExec {
-  @transient private lazy val shown = new OperatorMetrics(sparkContext, ExecutionFigure.OfJoin)
-
-  @transient private lazy val joined = shown.counted(PreparedJoins.output(session, logical, shown.follow))
-
-  override lazy val metrics: Map[String, SQLMetric] = shown.all
+  @transient private lazy val joined = PreparedJoins.output(session, logical)
 
   override def outputPartitioning: Partitioning = if (isSingleCell) SinglePartition else super.outputPartitioning
 

@@ -22,13 +22,9 @@ final class DriverLivenessProbes private[spark] (runtime: DriverRuntime, workWai
     () => spark.listenerBus(),
     "the engine's endpoint",
     () => runtime.ping(),
-    "the engine's scheduler",
-    () => awaitScheduler(),
     "the work that waits for idle executors",
     () => awaitProgress()
   )
-
-  private def awaitScheduler(): Unit = runtime.scheduling.scheduler.describe().join()
 
   private def awaitProgress(): Unit = {
     val before = spark.tasksLaunched
@@ -37,7 +33,7 @@ final class DriverLivenessProbes private[spark] (runtime: DriverRuntime, workWai
   }
 
   private def executorsAreIdle: Boolean =
-    runtime.membership.executors.nonEmpty && runtime.sparkScheduler.runningTasks == 0 && !runtime.awaitsExecutors
+    runtime.scheduler.executors.nonEmpty && runtime.scheduler.runningTasks == 0 && !runtime.awaitsExecutors
 }
 
 private object DriverLivenessProbes {

@@ -13,7 +13,6 @@ import hypercube.spark.driver.{
   JoinProgress,
   MultiwayJoinExecution
 }
-import hypercube.spark.recognise.Subplans
 import hypercube.spark.recognise._
 import hypercube.spark.recognise.scans.OpenedPlan
 import hypercube.spark.rules.RecogniseMultiJoins
@@ -23,6 +22,7 @@ import org.apache.spark.sql.catalyst.plans.logical.{Command, Join, LogicalPlan, 
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.command.{ExecutedCommandExec, ExplainCommand, LeafRunnableCommand}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.{classic, Row, SparkSession}
 
 /** Spark's EXPLAIN, with the estimate before it. */
@@ -59,8 +59,7 @@ private object ExplainCube extends SparkStrategy {
       val stats = new QueryStats(_ => (), () => ())
       val mayReduce = RecogniseMultiJoins.appliesTo(optimised) && !QueryReducer.isInBatch(session) &&
         QueryReducer.mayReduce(session, conf, optimised) && computesNothing
-      val reduced = Option.when(mayReduce)(
-        new QueryReducer(session, scope, conf, stats.listener, isOptimistic = true).reduce(optimised))
+      val reduced = Option.when(mayReduce)(new QueryReducer(session, scope, conf, stats.listener).reduce(optimised))
       ofPlan(session, conf, reduced.flatten.fold(optimised)(_.plan), stats.scans)
     }
   }
@@ -79,7 +78,7 @@ private object ExplainCube extends SparkStrategy {
     val blocks = Seq.newBuilder[JoinEstimate]
     val fallbacks, leftOut = Seq.newBuilder[String]
     val visited = mutable.Set.empty[SharedSubplan]
-    def visitApart(part: LogicalPlan): Unit = visit(Subplans.resume(session, part).optimizedPlan)
+    def visitApart(part: LogicalPlan): Unit = visit(PlanInternals.resume(session, part).optimizedPlan)
     def visit(plan: LogicalPlan): Unit = plan match {
       case cube @ CubeJoin(_, block, _) =>
         val computed = block.sources.map(_.plan).filterNot(Repeatability.isPlain)

@@ -7,9 +7,8 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{BatchPlan, QueryEstimate, QueryReport}
-import hypercube.core.schedule.{QueryLease, Scheduler}
 import hypercube.spark.batch.{BatchExplainer, QueryReducer}
-import hypercube.spark.driver.{DriverRuntime, ExecutorMembership, HypercubeSettings, SchedulerHost}
+import hypercube.spark.driver.{DriverRuntime, HypercubeSettings}
 import hypercube.spark.scope.{QueryScopes, ScopeHandle}
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.{classic, Dataset, SparkSession}
@@ -24,19 +23,14 @@ object Hypercube {
 
   /**
    * Says that the query's session will run it soon, as one of a batch. The first of them to run has their tables laid out
-   * by the keys that they join on, and each is then reduced over that layout. Their plans are optimistic unless
-   * [[QueryStats.setOptimistic]] says otherwise.
-   *
-   * @return whether it joins whole tables, and so is likely to be among the longest of the batch
+   * by the keys that they join on, and each is then reduced over that layout.
    */
-  def expect(query: Dataset[_]): Boolean = {
+  def expect(query: Dataset[_]): Unit = {
     val session = query.queryExecution.sparkSession
-    HypercubeSettings.tuning(session.sessionState.conf).reduce &&
-    session.withActive(QueryReducer.expect(session, query.queryExecution.optimizedPlan))
+    if (HypercubeSettings.tuning(session.sessionState.conf).reduce) {
+      session.withActive(QueryReducer.expect(session, query.queryExecution.optimizedPlan))
+    }
   }
-
-  /** Frees what [[expect]] has kept of the session's queries. Their layout stays for others. */
-  def endBatch(session: classic.SparkSession): Unit = QueryReducer.endBatch(session)
 
   /**
    * How these queries of the session would be run as a batch. It samples their tables, and collects statistics for the
@@ -75,36 +69,6 @@ object Hypercube {
    * Spark's own shuffles included. Without this, Spark's shuffles stay for as long as their Dataset does.
    */
   def scope(session: SparkSession): ScopeHandle = QueryScopes.of(session.sparkContext).open()
-
-  /**
-   * As Spark's method of this name, which reaches only the jobs that run at that moment. This also stops the group's
-   * queries while they have no job, as when they wait or are reduced, and cancels the jobs that they submit later.
-   */
-  def cancelJobGroup(context: SparkContext, group: String, reason: String): Unit = {
-    QueryScopes.of(context).cancelWhere(_.getProperty("spark.jobGroup.id") == group, reason)
-    context.cancelJobGroup(group, reason)
-  }
-
-  /** As [[cancelJobGroup]], for a tag. */
-  def cancelJobsWithTag(context: SparkContext, tag: String, reason: String): Unit = {
-    QueryScopes.of(context).cancelWhere(_.getProperty("spark.job.tags", "").split(",").contains(tag), reason)
-    context.cancelJobsWithTag(tag, reason)
-  }
-
-  /** As [[cancelJobGroup]], for every query. */
-  def cancelAllJobs(context: SparkContext): Unit = {
-    QueryScopes.of(context).cancelWhere(_ => true, "All jobs were cancelled.")
-    context.cancelAllJobs()
-  }
-
-  /** The driver's executors, and the stream of their changes. */
-  def membership(context: SparkContext): ExecutorMembership = DriverRuntime.of(context).membership
-
-  /** The driver's one scheduler. A program that runs many queries asks it when to start each. */
-  def scheduler(context: SparkContext): Scheduler = DriverRuntime.of(context).scheduling.scheduler
-
-  /** The local properties that a thread must set in order to work for a query which the scheduler has started. */
-  def propertiesOf(lease: QueryLease): java.util.Map[String, String] = SchedulerHost.propertiesOf(lease).asJava
 
   /** `workWaits` says whether the driver has work for which idle executors would be a stall. */
   def liveness(context: SparkContext, workWaits: BooleanSupplier): DriverLivenessProbes =

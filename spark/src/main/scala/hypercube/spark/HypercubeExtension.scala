@@ -3,10 +3,10 @@ package hypercube.spark
 import hypercube.spark.inplace.{FuseAggregates, KeepShardsInPlace}
 import hypercube.spark.recognise.PlanOptimizerBarriers
 import hypercube.spark.rings.RingsFunction
-import hypercube.spark.rules.RebuildLostCaches
 import hypercube.spark.rules._
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.RebuildLostCaches
 
 /**
  * Installs the join: `spark.sql.extensions=hypercube.spark.HypercubeExtension`. A query that has no block of inner joins

@@ -4,7 +4,7 @@ import hypercube.spark.batch.{QueryReducer, ReducedPlan, SingleTaskJoinExec, Sur
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.driver.{HypercubeConf, HypercubeSettings}
 import hypercube.spark.recognise.scans.OpenedPlan
-import hypercube.spark.recognise.{ComparedAggregates, Materialized, StagedPlan, Subplans}
+import hypercube.spark.recognise.{ComparedAggregates, Materialized, StagedPlan}
 import hypercube.spark.rules.RecogniseMultiJoins
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
@@ -13,6 +13,7 @@ import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources.WriteFiles
 import org.apache.spark.sql.execution.{CoalesceExec, SparkPlan, SparkStrategy, UnionExec}
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
  * Reduces a query that is about to run, where a layout allows it, and plans it over the survivors. This happens while Spark
@@ -22,8 +23,8 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case ReturnAnswer(root) => reduced(root, root).map(planLater).toSeq
     case query: ReducedQuery =>
-      val overSurvivors = Subplans.physical(session, query.reduced.plan)
-      Seq(ReducedQueryExec(query.output, overSurvivors)(query))
+      val overSurvivors = PlanInternals.physical(session, query.reduced.plan)
+      Seq(ReducedQueryExec(query.output, overSurvivors, query.reduced.mayRaiseFalsely)(query))
     case query: StagedQuery => Seq(StagedQueryExec(query.output)(query))
     case scan: SurvivorScan => Seq(SurvivorScanExec(scan.output, scan.rows, scan.partitioning))
     case union: Union if SurvivorScan.isOneTask(union) => Seq(CoalesceExec(1, UnionExec(union.children.map(planLater))))
@@ -49,9 +50,8 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
         .filter(_.mayReduce)
         .flatMap { stats =>
           PreparedJoins.withhold(query)
-          val isOptimistic = stats.optimism.getOrElse(QueryReducer.isInBatch(session))
-          Option.when(isOptimistic)(staged(query, whole)).flatten.orElse {
-            val reduced = stats.withBlocksToCome(reduce(query, conf, stats, isOptimistic))
+          staged(query, whole).orElse {
+            val reduced = stats.withBlocksToCome(reduce(query, conf, stats))
             PreparedJoins.replace(query, reduced.fold(query)(_.plan))
             reduced.map(ReducedQuery(query.output)(_, query))
           }
@@ -59,14 +59,10 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
   }
 
   /** An input that is computed for the reduction may raise an error on a row that Spark's plan would never reach. */
-  private def reduce(
-      query: LogicalPlan,
-      conf: HypercubeConf,
-      stats: QueryStats,
-      isOptimistic: Boolean): Option[ReducedPlan] = {
+  private def reduce(query: LogicalPlan, conf: HypercubeConf, stats: QueryStats): Option[ReducedPlan] = {
     val scopes = QueryScopes.of(session.sparkContext)
     scopes.inQuery { scope =>
-      try scopes.attempt(scope)(new QueryReducer(session, _, conf, stats.listener, isOptimistic).reduce(query))
+      try scopes.attempt(scope)(new QueryReducer(session, _, conf, stats.listener).reduce(query))
       catch {
         case InputEvaluationException() =>
           stats.giveUpReducing("an input that was computed first raised an error")
@@ -82,7 +78,7 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
   private def staged(query: LogicalPlan, whole: LogicalPlan): Option[LogicalPlan] = for {
     _ <- Option.when(
       ComparedAggregates.existIn(query) && !OpenedPlan.leavesOf(query).exists(_.isInstanceOf[Materialized]))(())
-    analysed <- Subplans.beforeOptimising(session, whole)
+    analysed <- PlanInternals.beforeOptimising(session, whole)
     plan <- StagedPlan.of(session, analysed)
   } yield StagedQuery(query.output)(plan, query)
 }
@@ -92,9 +88,9 @@ private object PlanReducedQueries {
   /** The rows that a command writes or that become objects, or else the plan itself. */
   def queryOf(root: LogicalPlan): LogicalPlan = if (consumesRows(root)) queryOf(root.children.head) else root
 
-  /** Such a step stays outside the reduced query, which gives plain rows. */
+  /** Such a step stays outside the reduced query, whose rows may have to be stored. */
   private def consumesRows(step: LogicalPlan): Boolean = step match {
     case _: Command | _: WriteFiles => true
-    case _ => step.children.nonEmpty && !Subplans.holdsNoJvmObjects(step)
+    case _ => step.children.nonEmpty && !PlanInternals.holdsNoJvmObjects(step)
   }
 }

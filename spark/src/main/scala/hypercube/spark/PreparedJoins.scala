@@ -23,7 +23,7 @@ import org.apache.spark.sql.execution.{QueryExecution, SQLExecution}
  */
 private final class PreparedJoins(plan: LogicalPlan) {
   private val preparing = new ReentrantLock
-  private val prepared = mutable.Map.empty[MultiJoin, PreparedJoins.Prepared]
+  private val prepared = mutable.Map.empty[MultiJoin, () => RDD[InternalRow]]
 
   /** A recursion plans its blocks anew for each step. */
   private var unprepared = PreparedJoins
@@ -51,8 +51,6 @@ private final class PreparedJoins(plan: LogicalPlan) {
 }
 
 private object PreparedJoins {
-  private final case class Prepared(progress: JoinProgress, start: () => RDD[InternalRow])
-
   private val byQuery = mutable.WeakHashMap.empty[QueryExecution, PreparedJoins]
   private val latestRuns = mutable.WeakHashMap.empty[BroadcastBlock, BroadcastExecution]
 
@@ -71,13 +69,11 @@ private object PreparedJoins {
     blocksOf(written).foreach(cube => replacements(cube.block) = Nil))
 
   /** The block's rows, for the query that this thread works for. */
-  def output(session: SparkSession, cube: CubeJoin, follow: JoinProgress => Unit): RDD[InternalRow] =
+  def output(session: SparkSession, cube: CubeJoin): RDD[InternalRow] =
     QueryScopes.of(session.sparkContext).inQuery { scope =>
       val prepared =
         ofThisQuery(session).flatMap(all => all.prepareAll(session, scope)(all.prepared.remove(cube.block)))
-      val join = prepared.getOrElse(prepare(session, scope, cube))
-      follow(join.progress)
-      join.start()
+      prepared.getOrElse(prepare(session, scope, cube))()
     }
 
   /**
@@ -119,31 +115,29 @@ private object PreparedJoins {
     plan = query.optimizedPlan
   } yield synchronized(byQuery.getOrElseUpdate(query, new PreparedJoins(plan)))
 
-  private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin): Prepared = {
-    val conf = HypercubeSettings.tuning(session.sessionState.conf)
+  private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin): () => RDD[InternalRow] = {
+    val conf = HypercubeSettings.tuning(session.sessionState.conf).copy(isInBatch = QueryReducer.isInBatch(session))
     val listener = listenerOf(session)
     val progress = new JoinProgress(cube.block.round)
     val fallback = new InputErrorFallback(scope)
-    val start =
-      try {
-        QueryScopes.of(session.sparkContext).attempt(scope) { part =>
-          fallback.cover(part)
-          cube.block match {
-            case reduced: ReducedJoin => reduced.prepare(session, part, conf, progress, cube.totals, listener)
-            case block => new MultiwayJoinExecution(session, part, block, conf, progress).prepare(cube.totals, listener)
-          }
+    try {
+      QueryScopes.of(session.sparkContext).attempt(scope) { part =>
+        fallback.cover(part)
+        cube.block match {
+          case reduced: ReducedJoin => reduced.prepare(session, part, conf, progress, cube.totals, listener)
+          case block => new MultiwayJoinExecution(session, part, block, conf, progress).prepare(cube.totals, listener)
         }
-      } catch {
-        case error @ InputEvaluationException() =>
-          listener.forget(progress)
-          cube.block match {
-            // The error may be a false one, and a cautious run keeps the estimate that Spark's joins would not have.
-            case grid: GridBlock if grid.cutsGroups => () => throw error
-            case _ =>
-              val leaveToSpark = fallback.after(error)
-              () => cube.fallback(session, leaveToSpark).executedPlan.execute()
-          }
       }
-    Prepared(progress, start)
+    } catch {
+      case error @ InputEvaluationException() =>
+        listener.forget(progress)
+        cube.block match {
+          // The query then runs as it was written, and keeps the estimate that Spark's joins would not have.
+          case grid: GridBlock if grid.cutsGroups => () => throw error
+          case _ =>
+            val leaveToSpark = fallback.after(error)
+            () => cube.fallback(session, leaveToSpark).executedPlan.execute()
+        }
+    }
   }
 }

@@ -1,6 +1,5 @@
 package hypercube.spark
 
-import java.util.concurrent.CopyOnWriteArrayList
 import java.util.concurrent.atomic.AtomicInteger
 import java.util.function.Consumer
 
@@ -8,7 +7,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.{QueryEstimate, QueryReport, ReductionReport, ScanEstimate}
-import hypercube.spark.driver.{ExecutionProgress, JoinProgress, QueryListener, ReductionProgress}
+import hypercube.spark.driver.{JoinProgress, QueryListener, ReductionProgress}
 
 /** One query's progress and report. Any thread may read it, also after a failure and after closing. */
 final class QueryStats private[spark] (
@@ -27,10 +26,9 @@ final class QueryStats private[spark] (
   private var sentBytes = 0L
   private val exchangeBytes = mutable.Map.empty[Int, Long]
   @volatile private var isReducing = !isAside
-  @volatile private var chosenOptimism: Option[Boolean] = None
   private var furthest = 0.0
   private val unplanned = new AtomicInteger
-  private val observers = new CopyOnWriteArrayList[ExecutionProgress => Unit]
+  private val tentative = new AtomicInteger
   private val waits = new AtomicInteger
 
   def report(): QueryReport = {
@@ -70,27 +68,15 @@ final class QueryStats private[spark] (
     }
   }
 
-  /**
-   * Says, before the query is planned, whether it may have an optimistic plan. The caller then undertakes to run it again
-   * without one if it fails with `OPTIMISTIC_PLAN_FAILED`. Unless this is called, only the queries of a batch may.
-   */
-  def setOptimistic(isOptimistic: Boolean): Unit = chosenOptimism = Some(isOptimistic)
-
   override def close(): Unit = onClose()
 
   private[spark] object listener extends QueryListener {
-    override def follow(round: JoinProgress): Unit = {
-      QueryStats.this.synchronized {
-        reductions.foreach(_.handOver(round))
-        rounds :+= round
-      }
-      observers.forEach(_(round))
+    override def follow(round: JoinProgress): Unit = QueryStats.this.synchronized {
+      reductions.foreach(_.handOver(round))
+      rounds :+= round
     }
 
-    override def follow(reduction: ReductionProgress): Unit = {
-      QueryStats.this.synchronized(reductions :+= reduction)
-      observers.forEach(_(reduction))
-    }
+    override def follow(reduction: ReductionProgress): Unit = QueryStats.this.synchronized(reductions :+= reduction)
 
     override def announce(): Unit = onEstimate.accept(estimateSoFar)
 
@@ -117,16 +103,7 @@ final class QueryStats private[spark] (
     finally unplanned.decrementAndGet()
   }
 
-  /** Tells the observer of each reduction and each join that begins while `work` runs. */
-  private[spark] def observing[T](observer: ExecutionProgress => Unit)(work: => T): T = {
-    observers.add(observer)
-    try work
-    finally observers.remove(observer)
-  }
-
   private[spark] def mayReduce: Boolean = isReducing
-
-  private[spark] def optimism: Option[Boolean] = chosenOptimism
 
   /** Whatever is planned for the query from now on reads its tables itself. */
   private[spark] def giveUpReducing(reason: String): Unit = {
@@ -134,6 +111,13 @@ final class QueryStats private[spark] (
     val none = new ReductionProgress
     none.declined(reason)
     listener.follow(none)
+  }
+
+  /** An estimate that is told during this work does not claim to be the whole query's, since the query may run again. */
+  private[spark] def tentatively[T](work: => T): T = {
+    tentative.incrementAndGet()
+    try work
+    finally tentative.decrementAndGet()
   }
 
   /** Adaptive execution plans a block again after each stage, and it counts once. */
@@ -158,7 +142,9 @@ final class QueryStats private[spark] (
   private def estimateSoFar: QueryEstimate = {
     val soFar = estimate
     val later = "the query's other blocks of joins. Each is estimated before its own rows move."
-    val leftOut = Option.unless(unplanned.get == 0 && soFar.blocks.size >= synchronized(plannedBlocks))(later)
+    val again = "a second run of the query, should its reduced plan raise an error. That would be estimated first."
+    val leftOut = Option.unless(unplanned.get == 0 && soFar.blocks.size >= synchronized(plannedBlocks))(later) ++
+      Option.when(tentative.get > 0)(again)
     new QueryEstimate(soFar.blocks, soFar.fallbacks, leftOut.toSeq.asJava, soFar.scans)
   }
 

@@ -11,6 +11,7 @@ import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{SQLExecution, SparkPlan}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, QueryStageExec, ShuffleQueryStageExec}
+import org.apache.spark.sql.hypercube.SparkSchedulerState
 
 /**
  * Finds the [[QueryStats]] of the query that a thread works for. Spark hands local properties on to the threads that it
@@ -76,7 +77,7 @@ private object QueryStatsRegistry {
 /** Counts the rows and bytes of Spark's own exchanges, as adaptive execution finishes each. */
 private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = {
-    def executors = Hypercube.membership(session.sparkContext).executors.size.max(1)
+    def executors = new SparkSchedulerState(session.sparkContext).executors.size.max(1)
     def rows(stage: QueryStageExec) = stage.getRuntimeStatistics.rowCount.fold(0L)(_.toLong)
     for (watch <- QueryStatsRegistry.current(session)) plan.foreach {
       case stage: ShuffleQueryStageExec =>

@@ -1,15 +1,19 @@
 package hypercube.spark
 
+import scala.util.control.NonFatal
+
+import hypercube.core.report.JoinException
 import hypercube.spark.batch.ReducedPlan
-import hypercube.spark.driver.ExecutionFigure
-import hypercube.spark.scope.QueryScopes
+import hypercube.spark.codegen.PackedRows
+import hypercube.spark.scope.{QueryScope, QueryScopes}
+import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.QueryPlan
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
 import org.apache.spark.sql.execution.{LeafExecNode, SparkPlan}
-import org.apache.spark.sql.execution.metric.SQLMetric
+import org.apache.spark.sql.hypercube.{PlanInternals, ReplicatedRdd}
 
 /** A query that has been reduced. It is a leaf, since adaptive execution must see one plan or the other throughout. */
 private final case class ReducedQuery(output: Seq[Attribute])(val reduced: ReducedPlan, val written: LogicalPlan)
@@ -20,17 +24,14 @@ private final case class ReducedQuery(output: Seq[Attribute])(val reduced: Reduc
 }
 
 /**
- * Runs a query's plan over its survivors, which may be an [[OptimisticPlan]]. Spark's SQL tab does not draw that plan, so
- * this shows the figures of all its joins together.
+ * Runs a query's plan over its survivors. If that plan may raise an error that is not the query's own, its rows are stored
+ * before any is given, and after an error the query runs again as it was written.
  */
-private final case class ReducedQueryExec(output: Seq[Attribute], @transient overSurvivors: SparkPlan)(
-    @transient private val logical: ReducedQuery)
+private final case class ReducedQueryExec(
+    output: Seq[Attribute],
+    @transient overSurvivors: SparkPlan,
+    isGuarded: Boolean)(@transient private val logical: ReducedQuery)
     extends LeafExecNode {
-  @transient private lazy val shown =
-    new OperatorMetrics(sparkContext, ExecutionFigure.OfReduction ++ ExecutionFigure.OfJoin)
-
-  override lazy val metrics: Map[String, SQLMetric] = shown.all
-
   override def innerChildren: Seq[QueryPlan[_]] = Seq(overSurvivors)
 
   def survivingRows: Long = logical.reduced.survivors.rows
@@ -42,8 +43,31 @@ private final case class ReducedQueryExec(output: Seq[Attribute], @transient ove
   override protected def doExecute(): RDD[InternalRow] = QueryScopes.of(sparkContext).inQuery { scope =>
     val stats = QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session))
     logical.reduced.survivors.useFor(scope, stats.listener)
-    shown.follow(logical.reduced.progress)
-    def rows = stats.observing(shown.follow)(overSurvivors.execute())
-    shown.counted(if (logical.reduced.mayRaiseFalsely) OptimisticPlan.rows(rows) else rows)
+    if (!isGuarded) overSurvivors.execute()
+    else {
+      try stats.tentatively(QueryScopes.of(sparkContext).attempt(scope)(stored(_, stats)))
+      catch {
+        case error if ReducedQueryExec.warrantsAnotherRun(error) =>
+          scope.failIfStopped()
+          logInfo("A query's plan over its survivors has failed, so it runs as it was written", error)
+          stats.giveUpReducing("its plan over the survivors raised an error")
+          PlanInternals.physical(session, logical.written).execute()
+      }
+    }
   }
+
+  private def stored(scope: QueryScope, stats: QueryStats): RDD[InternalRow] = {
+    val columns = schema
+    val rows =
+      ReplicatedRdd.of(overSurvivors.execute().mapPartitions(PackedRows.all(_, columns)), scope.onDiscard)(_.count)
+    stats.listener.moved(rows.copiedRows)
+    rows.flatMap(_.rows)
+  }
+}
+
+private object ReducedQueryExec {
+
+  /** Whether the query runs again as it was written after this error. The engine's own refusals are final. */
+  def warrantsAnotherRun(error: Throwable): Boolean =
+    NonFatal(error) && ExceptionUtils.indexOfType(error, classOf[JoinException]) < 0
 }

@@ -64,11 +64,6 @@ class ComputedTablesTest {
     }
 
     @Test
-    void aConstantThatIsCastToTheTypeOfASumNeedsNoGuard() {
-        withTables(1, RING_OF_PAIRS + " WHERE a.total >= 100");
-    }
-
-    @Test
     void aTraceCostsWhatItsFrontiersTouch() {
         spark.conf().set("spark.hypercube.eager", true);
         Hypercube.expect(spark.sql(TRACE));
@@ -182,7 +177,7 @@ class ComputedTablesTest {
         try (var scope = Hypercube.scope(spark);
                 var watch = Hypercube.watch(spark, estimate -> {
                     assertNotEquals(memory, runtime.memoryForCells(), "the table is there");
-                    Hypercube.cancelJobGroup(context, "rings", "It was cancelled.");
+                    context.cancelJobGroup("rings");
                 })) {
             var failure =
                     assertThrows(Exception.class, () -> spark.sql(RING_OF_PAIRS).collect());

@@ -3,9 +3,7 @@ package hypercube.spark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Set;
-import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.hypercube.SparkSchedulerState;
 import scala.jdk.javaapi.CollectionConverters;
@@ -19,27 +17,13 @@ public record ExecutorProcesses(SparkSession cluster) {
 
     /** Returns whether it was alive, once it is dead. */
     public boolean kill(String id) {
-        var found = processesOf(id);
-        found.forEach(ProcessHandle::destroyForcibly);
-        found.forEach(process -> process.onExit().join());
-        return !found.isEmpty();
-    }
-
-    /** Sends a signal such as STOP or CONT, and returns whether the executor was there. */
-    public boolean signal(String id, String signal) {
-        var found = processesOf(id);
-        found.forEach(process ->
-                Failable.run(() -> new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
-                        .start()
-                        .waitFor()));
-        return !found.isEmpty();
-    }
-
-    private static List<ProcessHandle> processesOf(String id) {
-        return ProcessHandle.current()
+        var found = ProcessHandle.current()
                 .children()
                 .filter(child -> commandOf(child).contains("--executor-id " + id + " "))
                 .toList();
+        found.forEach(ProcessHandle::destroyForcibly);
+        found.forEach(process -> process.onExit().join());
+        return !found.isEmpty();
     }
 
     /** {@link ProcessHandle.Info} cuts a command short that is as long as an executor's. */

@@ -46,16 +46,6 @@ class ExplainBatchTest {
     }
 
     @Test
-    void aKeyThatContainsAnotherGetsNoCopy() {
-        var spark = session(Map.of(), 200);
-        var queries = Map.of(
-                "pair", "SELECT count(*) FROM t a JOIN t b USING (src, dst)",
-                "triple", "SELECT count(*) FROM t a JOIN t b USING (src, name, dst)");
-        var layout = explain(spark, queries).layout().orElseThrow();
-        assertEquals(List.of(List.of("src", "dst")), layout.tables().get(0).keys());
-    }
-
-    @Test
     void explainingBuildsNoLayoutAndEvictsNone() {
         var night = session(Map.of(), 200);
         Hypercube.expect(night.sql(HOPS));
@@ -86,12 +76,8 @@ class ExplainBatchTest {
     }
 
     private static BatchPlan explain(SparkSession spark) {
-        return explain(spark, QUERIES);
-    }
-
-    private static BatchPlan explain(SparkSession spark, Map<String, String> queries) {
         return Hypercube.explainBatch(
-                (org.apache.spark.sql.classic.SparkSession) spark, Maps.transformValues(queries, spark::sql), queries);
+                (org.apache.spark.sql.classic.SparkSession) spark, Maps.transformValues(QUERIES, spark::sql), QUERIES);
     }
 
     private static SparkSession session(Map<String, Object> settings, int rows) {

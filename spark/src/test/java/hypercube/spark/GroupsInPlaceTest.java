@@ -124,20 +124,6 @@ class GroupsInPlaceTest {
         }
     }
 
-    /** The two uses of the table could be folded if it were read again, and the reduction drops next to nothing. */
-    @Test
-    void aGroupingStaysInPlaceBesideAJoinThatCouldFold() {
-        spark.conf().set("spark.hypercube.eager", false);
-        try {
-            var outcome = run("""
-                    SELECT payer, count(*) FROM outs GROUP BY payer
-                    UNION ALL SELECT 'all', count(*) FROM pays a JOIN pays b ON a.payee = b.payee""");
-            assertTrue(survivors(outcome) > 2 * ROWS, outcome.report().fields()::toString);
-        } finally {
-            spark.conf().set("spark.hypercube.eager", true);
-        }
-    }
-
     @Test
     void aKeyThatIsOnlyGroupedByGetsACopyIfItHasManyValues() {
         for (String key : List.of("id", "id % 3")) {

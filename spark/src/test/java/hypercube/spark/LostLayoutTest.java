@@ -2,10 +2,8 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.core.error.ErrorCode;
 import hypercube.core.join.LocalJoin;
 import hypercube.core.layout.LayoutBuilder;
 import hypercube.core.reduce.SemiJoinReducer;
@@ -173,18 +171,10 @@ class LostLayoutTest {
                     SELECT *, 1 / (count(*) OVER (PARTITION BY src) - 1) AS share
                     FROM (SELECT *, count(*) OVER (PARTITION BY dst) AS receipts FROM pay) WHERE receipts > 0) b
                 ON b.src = a.dst WHERE a.id = 7""";
-        Hypercube.expect(spark.sql(sql));
-        try (var first = Hypercube.watch(spark, estimate -> {})) {
-            var failure = assertThrows(Exception.class, () -> spark.sql(sql).collect());
-            assertEquals(ErrorCode.OPTIMISTIC_PLAN_FAILED, Outcome.codeOf(failure), failure::toString);
-            assertEquals(inOneCell ? 1 : 0, new Outcome(null, first.report()).singleCells());
-            assertTrue(first.report().shuffledRows()
-                    <= 1.1 * first.report().estimate().rows());
-        }
-        var outcome =
-                Outcome.once(spark, false, () -> Answer.of(spark.sql(sql))).assertAnswer(Outcome.pairwise(spark, sql));
+        var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
         var plan = outcome.report().estimate().text();
-        assertEquals(1, outcome.report().estimate().blocks().size(), plan);
+        assertTrue(plan.contains("its plan over the survivors raised an error"), plan);
+        assertEquals(inOneCell, plan.contains("with a further estimate"), plan);
         assertTrue(outcome.accuracy() <= 1.1, outcome.report().shuffledRows() + " rows after " + plan);
     }
 

@@ -3,8 +3,6 @@ package hypercube.spark;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.core.report.QueryReport;
 import java.util.List;
 import java.util.function.Supplier;
@@ -13,48 +11,15 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 
 /** A query's answer, and the engine's account of how it got it. */
-public record Outcome(Answer answer, QueryReport report, boolean isSecondRun) {
-    public Outcome(Answer answer, QueryReport report) {
-        this(answer, report, false);
-    }
-
+public record Outcome(Answer answer, QueryReport report) {
     public static Outcome of(SparkSession session, String sql) {
         return of(session, () -> session.sql(sql));
     }
 
     public static Outcome of(SparkSession session, Supplier<Dataset<Row>> query) {
-        return ofWork(session, () -> Answer.of(query.get()));
-    }
-
-    /** Like the command line, runs the work a second time if its optimistic plan fails. */
-    public static Outcome ofWork(SparkSession session, Supplier<Answer> work) {
-        try {
-            return once(session, true, work);
-        } catch (Exception failure) {
-            if (codeOf(failure) != ErrorCode.OPTIMISTIC_PLAN_FAILED) throw failure;
-            var second = once(session, false, work);
-            return new Outcome(second.answer, second.report, true);
-        }
-    }
-
-    /** A run that fails on a false error is held to its own estimate here, since no outcome tells of it. */
-    public static Outcome once(SparkSession session, boolean isOptimistic, Supplier<Answer> work) {
         try (var watch = Hypercube.watch(session, estimate -> {})) {
-            watch.setOptimistic(isOptimistic);
-            try {
-                return new Outcome(work.get(), watch.report());
-            } catch (Exception failure) {
-                if (codeOf(failure) == ErrorCode.OPTIMISTIC_PLAN_FAILED) {
-                    var report = watch.report();
-                    assertTrue(report.shuffledRows() <= 1.5 * report.estimate().rows(), report::toString);
-                }
-                throw failure;
-            }
+            return new Outcome(Answer.of(query.get()), watch.report());
         }
-    }
-
-    public static ErrorCode codeOf(Throwable failure) {
-        return CodedException.in(failure).map(CodedException::code).orElse(ErrorCode.FAILED);
     }
 
     /** Runs the query as one of a batch, which has its tables laid out. */

@@ -10,8 +10,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.scheduler.SparkListener;
@@ -237,58 +235,6 @@ class ReducedJoinTest {
     }
 
     @Test
-    void aBatchWithPrecedenceGetsALayoutWhileOthersHoldEveryPlace() throws Exception {
-        var ended = new CountDownLatch(1);
-        try {
-            for (int analyst = 0; analyst < 2; analyst++) {
-                holdALayoutUntil(ended);
-            }
-            var refused = Outcome.inABatch(spark, RINGS);
-            assertEquals(0, refused.reducedBlocks());
-            assertTrue(refused.report().estimate().text().contains("other batches are using the memory"));
-            spark.conf().set("spark.hypercube.precedence", true);
-            assertEquals(2 * Hops.ROWS, reduced(RINGS).report().layoutRows());
-            assertEquals(0, reduced(RINGS).report().layoutRows(), "it was kept between the queries");
-        } finally {
-            ended.countDown();
-        }
-    }
-
-    @Test
-    void aDenseRingWithNoFilterWaitsForNoLayout() {
-        var edges = spark.sql("SELECT pmod(hash(id), 5000) AS src, pmod(hash(id, 1), 5000) AS dst FROM range(300000)");
-        Snapshots.hold(edges, 2).createOrReplaceTempView("edges");
-        var sql =
-                "SELECT count(*) FROM edges a, edges b, edges c WHERE b.src = a.dst AND c.src = b.dst AND c.dst = a.src";
-        var dense = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
-        assertTrue(dense.report().estimate().text().contains("too many paths"));
-        assertEquals(0, dense.report().layoutRows());
-        reduced(sql + " AND a.src < 10");
-    }
-
-    @Test
-    void aBatchIsSampledWhileItIsExpectedButNoRowMovesBeforeItsFirstQuery() throws Exception {
-        var tasks = new CountDownLatch(2);
-        var listener = new SparkListener() {
-            @Override
-            public void onTaskStart(SparkListenerTaskStart start) {
-                tasks.countDown();
-            }
-        };
-        spark.sparkContext().listenerBus().waitUntilEmpty();
-        spark.sparkContext().addSparkListener(listener);
-        try {
-            for (int day = 0; day < 8; day++) {
-                Hypercube.expect(spark.sql(RINGS + " WHERE c.day > " + day));
-            }
-            tasks.await();
-        } finally {
-            spark.sparkContext().removeSparkListener(listener);
-        }
-        assertEquals(2 * Hops.ROWS, reduced(RINGS).report().layoutRows());
-    }
-
-    @Test
     void withoutReductionTheBatchRunsThePureCube() {
         spark.conf().set("spark.hypercube.reduce", false);
         var outcome = Outcome.inABatch(spark, RINGS).assertAnswer(Outcome.pairwise(spark, RINGS));
@@ -304,23 +250,6 @@ class ReducedJoinTest {
         assertEquals(1, outcome.rounds(), plan);
         assertTrue(outcome.accuracy() <= 1.1, plan);
         return outcome;
-    }
-
-    /** A query over tables of its own keeps its survivors, and so its layout, for as long as its scope is open. */
-    private static void holdALayoutUntil(CountDownLatch ended) throws Exception {
-        var held = new CompletableFuture<Integer>();
-        new Thread(() -> {
-                    var analyst = cluster.newSession();
-                    Hops.defineIn(analyst);
-                    try (var scope = Hypercube.scope(analyst)) {
-                        held.complete(Outcome.inABatch(analyst, RINGS).reducedBlocks());
-                        ended.await();
-                    } catch (Throwable failure) {
-                        held.completeExceptionally(failure);
-                    }
-                })
-                .start();
-        assertEquals(1, held.get());
     }
 
     private int tasksOf(Runnable action) throws Exception {

@@ -9,18 +9,12 @@ import hypercube.spark.fuzz.Snapshots;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.spark.scheduler.SparkListener;
-import org.apache.spark.scheduler.SparkListenerJobEnd;
-import org.apache.spark.scheduler.SparkListenerJobStart;
-import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.hypercube.SparkSchedulerState;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -36,10 +30,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class ScratchTest {
     private static final String JOIN = "SELECT a.id FROM range(50000) a JOIN range(100000) b ON b.id = 2 * a.id";
-
-    // These are static so that tasks, which run in this JVM, can reach them.
-    private static final CompletableFuture<Void> SECOND_JOB_READS = new CompletableFuture<>();
-    private static final CompletableFuture<Void> SECOND_JOB_MAY_GO_ON = new CompletableFuture<>();
 
     @TempDir
     static Path scratch;
@@ -89,74 +79,6 @@ class ScratchTest {
         ScratchFiles.assertNoneIn(scratch);
         IntStream.range(0, 8).forEach(run -> assertEquals(50_000, joined.count()));
         IntStream.range(0, 8).parallel().forEach(run -> assertEquals(50_000, joined.count()));
-    }
-
-    /** The listeners lag. They hear that one job has ended while a second reads the same tiles, of which they have yet to hear. */
-    @Test
-    void tilesStayUnderAJobThatNobodyHasHeardOf() throws Exception {
-        var joined = spark.sql(JOIN).javaRDD();
-        ScratchFiles.assertNoneIn(scratch);
-        var hasHeardOfAnEnd = new CompletableFuture<Void>();
-        var laggard = new SparkListener() {
-            @Override
-            public void onJobStart(SparkListenerJobStart job) {
-                SECOND_JOB_READS.join();
-            }
-
-            @Override
-            public void onJobEnd(SparkListenerJobEnd job) {
-                hasHeardOfAnEnd.complete(null);
-                SECOND_JOB_MAY_GO_ON.join();
-            }
-        };
-        new SparkSchedulerState(spark.sparkContext()).listenApart(laggard);
-        try {
-            assertEquals(50_000, joined.count());
-            var tiles = ScratchFiles.in(scratch).stream()
-                    .filter(file -> file.getName().startsWith("shuffle"))
-                    .toList();
-            assertFalse(tiles.isEmpty());
-            var second = joined.map(row -> {
-                        SECOND_JOB_READS.complete(null);
-                        return SECOND_JOB_MAY_GO_ON.thenApply(go -> row).join();
-                    })
-                    .countAsync();
-            hasHeardOfAnEnd.get();
-            // Releases run in the background.
-            Thread.sleep(2000);
-            assertTrue(ScratchFiles.in(scratch).containsAll(tiles));
-            SECOND_JOB_MAY_GO_ON.complete(null);
-            assertEquals(50_000, second.get());
-        } finally {
-            SECOND_JOB_READS.complete(null);
-            SECOND_JOB_MAY_GO_ON.complete(null);
-            spark.sparkContext().removeSparkListener(laggard);
-        }
-    }
-
-    @Test
-    void tilesGoWithTheirScopeThoughNoTaskOrJobIsHeardToEnd() throws Exception {
-        var stuck = new CompletableFuture<Void>();
-        var unstuck = new CompletableFuture<Void>();
-        var listener = new SparkListener() {
-            @Override
-            public void onTaskEnd(SparkListenerTaskEnd task) {
-                stuck.complete(null);
-                unstuck.join();
-            }
-        };
-        new SparkSchedulerState(spark.sparkContext()).listenApart(listener);
-        try {
-            try (var scope = Hypercube.scope(spark)) {
-                assertEquals(50_000, spark.sql(JOIN).collectAsList().size());
-                stuck.get();
-                assertFalse(ScratchFiles.in(scratch).isEmpty());
-            }
-            ScratchFiles.assertNoneIn(scratch);
-        } finally {
-            unstuck.complete(null);
-            spark.sparkContext().removeSparkListener(listener);
-        }
     }
 
     /** Each failed run has moved rows, and none of those counts against the next run's estimate. */

@@ -6,8 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Streams;
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
+import hypercube.core.report.RetryBudgetExhaustedException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -125,8 +124,7 @@ class SmallExecutorsTest {
                       FROM (SELECT id, roll() AS drawn FROM range(200000)) c JOIN range(100000) a ON a.id = c.drawn)""").assertAnswer(new Answer(List.of("200000 | 19999900000")));
         } catch (Exception failure) {
             assertTrue(
-                    failure instanceof SparkException
-                            || failure instanceof CodedException coded && coded.code() == ErrorCode.SLACK_EXHAUSTED,
+                    failure instanceof SparkException || failure instanceof RetryBudgetExhaustedException,
                     failure::toString);
         }
         assertTrue(new File(fuse).exists());

@@ -161,7 +161,7 @@ class WitnessRulesTest {
                         "thinned by keys and bounds",
                         "thinned by keys and bounds",
                         "thinned by keys alone, since no bound on it is known",
-                        "not thinned: an aggregate needs all its rows"),
+                        "not thinned: Aggregate needs all its rows"),
                 scans(sql).stream().map(ScanEstimate::remark).toList());
     }
 
@@ -176,37 +176,8 @@ class WitnessRulesTest {
                     WHERE receipts > 0) h
                 JOIN seed s ON h.src = s.dst AND h.at > s.at""";
         var outcome = Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
-        assertTrue(outcome.isSecondRun());
-        assertFalse(outcome.report().estimate().text().contains("optimistic"));
-    }
-
-    /** A client that has not undertaken to run a query again keeps what is safe of the reduction. */
-    @Test
-    void outsideABatchNoGroupIsCutUnasked() {
-        var analyst = LocalSpark.session(Map.of("spark.hypercube.eager", true));
-        var sql = """
-                SELECT * FROM global_temp.seed s JOIN global_temp.pay p ON p.src = s.dst AND p.at > s.at
-                JOIN (SELECT *, lag(turn) OVER (PARTITION BY src ORDER BY at) FROM global_temp.cash) c ON c.src = p.dst""";
-        scans(sql);
-        try (var watch = Hypercube.watch(analyst, estimate -> {})) {
-            assertEquals(12, analyst.sql(sql).collectAsList().size());
-            var scans = watch.report().estimate().scans();
-            assertEquals(
-                    List.of(1L, 3L, 400L),
-                    scans.stream().map(ScanEstimate::rows).toList());
-            assertEquals(
-                    "not thinned: a window needs all its rows", scans.get(2).remark());
-        }
-    }
-
-    /** The atom that finds a window's partitions is never read. */
-    @Test
-    void aReductionCountsOnlyTheRowsThatAreRead() {
-        var report = Outcome.of(
-                        spark,
-                        FROM_THE_SEED.formatted("SELECT *, lag(turn) OVER (PARTITION BY src ORDER BY at) FROM pay"))
-                .report();
-        assertEquals(1 + 4, report.reduction().measured().orElseThrow().rows());
+        String text = outcome.report().estimate().text();
+        assertTrue(text.contains("its plan over the survivors raised an error"), text);
     }
 
     @Test

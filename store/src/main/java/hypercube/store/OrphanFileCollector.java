@@ -1,8 +1,8 @@
 package hypercube.store;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.StoreDisk;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.LoadTransaction;
 import hypercube.store.version.LoadVersion;

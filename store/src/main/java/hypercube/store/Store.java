@@ -2,8 +2,8 @@ package hypercube.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hypercube.core.error.CodedException;
 import hypercube.store.disk.StoreDisk;
+import hypercube.store.error.CodedException;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.Leases;
 import hypercube.store.version.LoadTransaction;

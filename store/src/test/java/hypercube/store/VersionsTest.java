@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.core.error.ErrorCode;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.error.ErrorCode;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.version.LoadVersion;
 import hypercube.store.version.VersionPin;

@@ -9,6 +9,11 @@ import java.util.function.Consumer;
 /** A folder that the cluster writes and publishes. No row passes through this machine. */
 public record ClusterResultFolder(String url) implements ResultDestination {
     @Override
+    public ClusterResultFolder resolve(String relativePath) {
+        return new ClusterResultFolder(url + "/" + relativePath);
+    }
+
+    @Override
     public ObjectNode publish(GatewaySession gateway, QueryRequest query, Consumer<ObjectNode> review) {
         var answer = gateway.call("run", query.with("out", url).arguments()).get(0);
         var report = Json.read(answer.getAs("report"), ObjectNode.class);
@@ -17,9 +22,31 @@ public record ClusterResultFolder(String url) implements ResultDestination {
     }
 
     @Override
-    public Optional<ObjectNode> report(FailoverSession gateways) {
-        var text = gateways.withFailover(gateway -> gateway.call("recall", Map.of("url", url + "/" + REPORT)));
-        return Optional.ofNullable(text.get(0).getString(0)).map(json -> Json.read(json, ObjectNode.class));
+    public ObjectNode publishCopy(GatewaySession gateway, String original, String copy, ObjectNode report) {
+        report.put("out", resolve(copy).url);
+        gateway.call(
+                "copy_result",
+                Map.of(
+                        "original",
+                        resolve(original).url,
+                        "parts",
+                        report.path("parts").asInt(),
+                        "out",
+                        resolve(copy).url,
+                        "report",
+                        Json.write(report)));
+        return report;
+    }
+
+    @Override
+    public Optional<String> read(FailoverSession gateways, String file) {
+        var text = gateways.withFailover(gateway -> gateway.call("recall", Map.of("url", resolve(file).url)));
+        return Optional.ofNullable(text.get(0).getString(0));
+    }
+
+    @Override
+    public void write(FailoverSession gateways, String file, String text) {
+        gateways.withFailover(gateway -> gateway.call("save", Map.of("url", resolve(file).url, "text", text)));
     }
 
     @Override

@@ -1,9 +1,9 @@
 package hypercube.cli.client;
 
 import hypercube.cli.terminal.ProgressLine;
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +32,7 @@ public final class FailoverSession {
     private final Supplier<GatewaySession> opener;
     private final ProgressLine progress;
     private final List<Consumer<GatewaySession>> setUp = new CopyOnWriteArrayList<>();
+    private final List<Consumer<GatewaySession>> hints = new CopyOnWriteArrayList<>();
     private final List<FailoverSession> trials = new CopyOnWriteArrayList<>();
     private CompletableFuture<GatewaySession> current;
     private boolean closed;
@@ -50,13 +51,13 @@ public final class FailoverSession {
 
     public static FailoverSession remote(List<GatewayUrl> urls, ProgressLine progress) {
         return new FailoverSession(
-                Connection.ELSEWHERE, urls, new GatewayFinder(urls, GatewayFinder.Preference.ACTIVE), progress);
+                Connection.ELSEWHERE, urls, new GatewayFinder(urls, GatewayFinder.Preference.WARM), progress);
     }
 
     /** A session on the gateways of a cluster that {@code cluster up} started. */
     public static FailoverSession local(List<GatewayUrl> urls, ProgressLine progress) {
         return new FailoverSession(
-                Connection.THIS_MACHINE, urls, new GatewayFinder(urls, GatewayFinder.Preference.ACTIVE), progress);
+                Connection.THIS_MACHINE, urls, new GatewayFinder(urls, GatewayFinder.Preference.WARM), progress);
     }
 
     public boolean isEmbedded() {
@@ -67,7 +68,7 @@ public final class FailoverSession {
         return place != Connection.ELSEWHERE;
     }
 
-    public ProgressLine progress() {
+    ProgressLine progress() {
         return progress;
     }
 
@@ -115,12 +116,24 @@ public final class FailoverSession {
         setUp.add(change);
     }
 
+    /** Does something that only speeds queries up in every session that replaces this one, but not in a trial's. */
+    public void rememberHint(Consumer<GatewaySession> hint) {
+        hints.add(hint);
+    }
+
     public void set(String setting, Object value) {
         prepare(gateway -> gateway.execute("SET %s=`%s`".formatted(setting, value), Map.of()));
     }
 
     public void readVersion(long version) {
         set("spark.hypercube.version", version);
+    }
+
+    /** Leaves a gateway that answers but cannot work, such as one that is cut off from the cluster, if there is another. */
+    public void moveOnFrom(GatewaySession gateway, String reason) {
+        if (urls.size() > 1) {
+            gateway.giveUp(reason);
+        }
     }
 
     /** Ends this session and those of its trials, with whatever they are running. */
@@ -176,6 +189,7 @@ public final class FailoverSession {
         var gateway = opener.get();
         try {
             setUp.forEach(change -> change.accept(gateway));
+            hints.forEach(hint -> hint.accept(gateway));
         } catch (RuntimeException failed) {
             if (!gateway.isLost()) {
                 gateway.giveUp("its session could not be set up");

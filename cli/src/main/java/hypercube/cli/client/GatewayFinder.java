@@ -3,9 +3,9 @@ package hypercube.cli.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -17,21 +17,19 @@ import java.util.function.Supplier;
 /** Finds a gateway that answers. All are tried at once, so one that is frozen delays nobody. */
 final class GatewayFinder implements Supplier<GatewaySession> {
     enum Preference {
-        /** The active one, which holds the executors. A session through a standby would be lost with either of the two. */
-        ACTIVE,
+        /** One that holds executors, since moving them to another costs seconds. */
+        WARM,
         FIRST_LISTED
     }
 
-    /** A standby holds a call for up to a minute while it waits to take over. */
-    private static final Duration FIRST_ANSWER = Duration.ofSeconds(65);
-
+    private static final Duration FIRST_ANSWER = Duration.ofSeconds(20);
     private static final Duration GRACE_FOR_PREFERRED = Duration.ofSeconds(2);
     private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
     private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     private final List<GatewayUrl> urls;
     private final Preference preference;
-    /** The gateway that was chosen last. It has let us down since, so it is chosen again only if no other is active. */
+    /** The gateway that was chosen last. It has let us down since, so it is chosen again only if no other answers. */
     private volatile String previous = "";
 
     private record Connecting(GatewaySession gateway, CompletableFuture<GatewaySession.ClusterSize> answer) {
@@ -58,7 +56,7 @@ final class GatewayFinder implements Supplier<GatewaySession> {
 
     @Override
     public GatewaySession get() {
-        Instant limit = null;
+        var limit = Instant.now().plus(PATIENCE);
         while (true) {
             var calls = urls.stream().map(Connecting::to).toList();
             var chosen = choose(calls);
@@ -69,10 +67,7 @@ final class GatewayFinder implements Supplier<GatewaySession> {
                 return chosen.get().gateway;
             }
             rejectBadCredentials(calls);
-            // A frozen gateway holds the first calls until it is deposed, and its successor has yet to be asked.
-            if (limit == null) {
-                limit = Instant.now().plus(PATIENCE);
-            } else if (Instant.now().isAfter(limit)) {
+            if (Instant.now().isAfter(limit)) {
                 throw new CodedException(
                         ErrorCode.GATEWAY_UNAVAILABLE,
                         "No gateway answers at %s. Check the address and `hypercube cluster status`, and try again. A secure gateway answers only with HYPERCUBE_TOKEN set."
@@ -87,25 +82,17 @@ final class GatewayFinder implements Supplier<GatewaySession> {
         var preferred = new CompletableFuture<Optional<Connecting>>();
         var ends = calls.stream()
                 .map(call -> call.answer.thenAccept(capacity -> {
-                    boolean suits = preference == Preference.ACTIVE
-                            ? !call.gateway.isStandby() && capacity.executors() > 0
-                            : call == calls.get(0);
+                    boolean suits = preference == Preference.WARM ? capacity.executors() > 0 : call == calls.get(0);
                     if (suits && !isPrevious(call)) {
                         preferred.complete(Optional.of(call));
                     }
-                    // A standby's answer shows that the active gateway lives, so its own answer is worth the wait.
-                    if (!call.gateway.isStandby()) {
-                        preferred.completeOnTimeout(Optional.empty(), GRACE_FOR_PREFERRED.toMillis(), MILLISECONDS);
-                    }
+                    preferred.completeOnTimeout(Optional.empty(), GRACE_FOR_PREFERRED.toMillis(), MILLISECONDS);
                 }));
         CompletableFuture.allOf(ends.toArray(CompletableFuture[]::new))
                 .whenComplete((all, failed) -> preferred.complete(Optional.empty()));
         return preferred
                 .join()
-                .or(() -> calls.stream()
-                        .filter(Connecting::answered)
-                        .min(Comparator.comparing((Connecting call) -> call.gateway.isStandby())
-                                .thenComparing(this::isPrevious)));
+                .or(() -> calls.stream().filter(Connecting::answered).min(Comparator.comparing(this::isPrevious)));
     }
 
     private boolean isPrevious(Connecting call) {

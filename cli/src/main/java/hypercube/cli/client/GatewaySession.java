@@ -4,12 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.gateway.client.SessionFactory;
-import hypercube.spark.Hypercube;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.spark.sql.Dataset;
@@ -42,33 +40,24 @@ public final class GatewaySession {
     private final String name;
     private final SparkSession session;
     private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
-    private final AtomicBoolean forwarded;
     private volatile CodedException loss;
 
-    private GatewaySession(String name, SparkSession session, AtomicBoolean forwarded) {
-        this.forwarded = forwarded;
+    private GatewaySession(String name, SparkSession session) {
         this.name = name;
         this.session = session;
     }
 
     static GatewaySession embedded(Path home) {
-        return new GatewaySession("embedded", SessionFactory.embedded(home), new AtomicBoolean());
+        return new GatewaySession("embedded", SessionFactory.embedded(home));
     }
 
     /** Makes no contact yet. */
     static GatewaySession remote(GatewayUrl url) {
-        var forwarded = new AtomicBoolean();
-        return new GatewaySession(
-                url.address(), SessionFactory.remote(url.text(), () -> forwarded.set(true)), forwarded);
+        return new GatewaySession(url.address(), SessionFactory.remote(url.text()));
     }
 
     public String name() {
         return name;
-    }
-
-    /** Whether the gateway has answered as a standby, by asking the active one. */
-    boolean isStandby() {
-        return forwarded.get();
     }
 
     public ClusterSize capacity() {
@@ -97,10 +86,10 @@ public final class GatewaySession {
         return unlessLost(() -> SessionFactory.read(session, sql, reader));
     }
 
-    /** Interrupts every statement of a remote session. An embedded one has its queries and Spark jobs stopped. */
+    /** Interrupts every statement of a remote session. An embedded one has only Spark jobs to stop. */
     public void cancelAll() {
         if (session instanceof org.apache.spark.sql.classic.SparkSession embedded) {
-            Hypercube.cancelAllJobs(embedded.sparkContext());
+            embedded.sparkContext().cancelAllJobs();
         } else {
             BackgroundThreads.run(session::interruptAll);
         }

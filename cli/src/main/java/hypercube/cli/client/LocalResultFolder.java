@@ -23,6 +23,7 @@ import org.apache.spark.sql.Row;
 public record LocalResultFolder(Path path) implements ResultDestination {
     private static final int PARTS_AT_ONCE = 4;
 
+    @Override
     public LocalResultFolder resolve(String relativePath) {
         return new LocalResultFolder(path.resolve(relativePath));
     }
@@ -41,36 +42,20 @@ public record LocalResultFolder(Path path) implements ResultDestination {
         }
     }
 
-    /** Publishes the result of a run that has ended, given its first file. The gateway holds any others. */
-    public void receive(GatewaySession gateway, byte[] head, String report) {
-        var fields = Json.read(report, ObjectNode.class);
-        try (var staging = StagingFolder.of(path)) {
-            staging.append(partName(0), head);
-            fetchParts(gateway, fields.path("id").asText(), fields.path("parts").asInt(), staging);
-            staging.append(REPORT, report.getBytes(UTF_8));
-            staging.publish();
-        }
-    }
-
-    /** Publishes the rows of another result here, with a report of their own. */
-    public void copy(LocalResultFolder original, String report) {
-        int parts = Json.read(report, ObjectNode.class).path("parts").asInt();
-        try (var staging = StagingFolder.of(path)) {
-            for (int part = 0; part <= parts; part++) {
-                staging.copyIn(original.path.resolve(partName(part)));
+    @Override
+    public ObjectNode publishCopy(GatewaySession gateway, String original, String copy, ObjectNode report) {
+        try (var draft = StagingFolder.of(path.resolve(copy))) {
+            for (int part = 0; part <= report.path("parts").asInt(); part++) {
+                draft.copyIn(path.resolve(original).resolve(partName(part)));
             }
-            staging.append(REPORT, report.getBytes(UTF_8));
-            staging.publish();
+            draft.append(REPORT, Json.write(report).getBytes(UTF_8));
+            draft.publish();
+            return report;
         }
     }
 
     @Override
-    public Optional<ObjectNode> report(FailoverSession gateways) {
-        return read(REPORT).map(text -> Json.read(text, ObjectNode.class));
-    }
-
-    /** The text of a small file in the folder, if there is one. */
-    public Optional<String> read(String file) {
+    public Optional<String> read(FailoverSession gateways, String file) {
         try {
             return Files.isRegularFile(path.resolve(file))
                     ? Optional.of(Files.readString(path.resolve(file)))
@@ -80,8 +65,8 @@ public record LocalResultFolder(Path path) implements ResultDestination {
         }
     }
 
-    /** Replaces a small file in the folder, atomically and durably. */
-    public void write(String file, String text) {
+    @Override
+    public void write(FailoverSession gateways, String file, String text) {
         try {
             var next = Files.writeString(path.resolve("." + file + ".next"), text);
             StagingFolder.sync(next);

@@ -1,6 +1,7 @@
 package hypercube.cli.client;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import hypercube.gateway.Json;
 import hypercube.store.disk.LocationParser;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -19,14 +20,32 @@ public sealed interface ResultDestination permits LocalResultFolder, ClusterResu
         return new ClusterResultFolder(out.replaceAll("/+$", ""));
     }
 
+    ResultDestination resolve(String relativePath);
+
     /**
      * Runs the query, and makes the folder appear whole, with the result and its report, or not at all.
      *
      * @param review sees the report once the rows are written, and may add to it
-     * @throws hypercube.core.error.CodedException OUTPUT_EXISTS if the folder is there already
+     * @throws hypercube.store.error.CodedException OUTPUT_EXISTS if the folder is there already
      */
     ObjectNode publish(GatewaySession gateway, QueryRequest query, Consumer<ObjectNode> review);
 
+    /**
+     * Publishes the rows of one result below this folder again under another name, whole or not at all.
+     *
+     * @param report the copy's, which is returned as it was published
+     * @throws hypercube.store.error.CodedException OUTPUT_EXISTS if the copy's folder is there already
+     */
+    ObjectNode publishCopy(GatewaySession gateway, String original, String copy, ObjectNode report);
+
     /** The report of the result that has been published here, if one has. */
-    Optional<ObjectNode> report(FailoverSession gateways);
+    default Optional<ObjectNode> report(FailoverSession gateways) {
+        return read(gateways, REPORT).map(text -> Json.read(text, ObjectNode.class));
+    }
+
+    /** The text of a small file in the folder, if there is one. */
+    Optional<String> read(FailoverSession gateways, String file);
+
+    /** Replaces a small file in the folder, atomically and durably. */
+    void write(FailoverSession gateways, String file, String text);
 }

@@ -1,7 +1,7 @@
 package hypercube.cli.client;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;

@@ -3,21 +3,24 @@ package hypercube.cli.night;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hypercube.cli.client.FailoverSession;
 import hypercube.cli.client.ProgressWatcher;
-import hypercube.core.error.ErrorCode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
-import hypercube.spark.night.BatchOptions;
+import hypercube.store.error.ErrorCode;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.spark.sql.Row;
 
 /** A night's plan as a gateway gives it, with the forecast held against the deadline of a night that starts now. */
 public record BatchExplanation(ObjectNode fields, String text) {
-    /** @param queries as {@link QueryFiles} gives them */
     public static BatchExplanation of(
-            String queries, Optional<String> timeOfDay, FailoverSession gateways, ProgressWatcher watcher) {
+            List<BatchQuery> batch, BatchOptions terms, FailoverSession gateways, ProgressWatcher watcher) {
+        String queries = Json.write(
+                batch.stream().map(BatchQuery::read).collect(Collectors.toMap(PendingQuery::name, PendingQuery::sql)));
+        gateways.set("spark.hypercube.share", terms.share());
         Row answer = gateways.withFailover(gateway -> {
             String id = UUID.randomUUID().toString();
             return watcher.follow(
@@ -26,7 +29,7 @@ public record BatchExplanation(ObjectNode fields, String text) {
         });
         var fields = Json.read(answer.getAs("plan"), ObjectNode.class);
         var now = Instant.now();
-        Optional<Instant> deadline = timeOfDay.map(time -> BatchOptions.deadlineAfter(now, time));
+        Optional<Instant> deadline = terms.deadlineAfter(now);
         fields.put("deadline_epoch_millis", deadline.map(Instant::toEpochMilli).orElse(null));
         String text = answer.getAs("text");
         if (fields.hasNonNull("forecast_seconds")) {

@@ -11,6 +11,11 @@ record FinishTimeForecast(Instant finish, Optional<Instant> deadline) {
     private static final DateTimeFormatter CLOCK =
             DateTimeFormatter.ofPattern("HH:mm:ss").withZone(ZoneId.systemDefault());
 
+    static FinishTimeForecast of(Instant start, Instant now, double fractionDone, Optional<Instant> deadline) {
+        double millis = Duration.between(start, now).toMillis() / Math.max(fractionDone, 1e-6);
+        return new FinishTimeForecast(start.plusMillis((long) millis), deadline);
+    }
+
     String text() {
         return CLOCK.format(finish) + deadline.map(this::margin).orElse("");
     }

@@ -8,8 +8,8 @@ import hypercube.cli.client.PublishedVersion;
 import hypercube.cli.client.QueryRequest;
 import hypercube.cli.terminal.ProgressLine;
 import hypercube.cli.terminal.ResultTable;
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -146,12 +146,10 @@ public final class ShellInterpreter {
     }
 
     private void query(String sql) {
-        var preview = inSession(gateway -> QueryRequest.of(sql)
-                .announced()
-                .optimistically(
-                        progress,
-                        run -> watcher.follow(
-                                gateway, run.id(), () -> PreviewReply.of(gateway, run, format, mostRows))));
+        var preview = inSession(gateway -> {
+            var run = QueryRequest.of(sql).announced();
+            return watcher.follow(gateway, run.id(), () -> PreviewReply.of(gateway, run, format, mostRows));
+        });
         output.accept(preview.table(), preview.table().in(format));
         progress.note(preview.summary());
     }

@@ -108,18 +108,7 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
                                 "-XX:Tier4BackEdgeThreshold=600000",
                                 "-XX:ActiveProcessorCount=" + shares.executorCores());
                     // A long pause here would look like death to everybody else.
-                    case GATEWAY ->
-                        List.of(
-                                "-XX:+UseG1GC",
-                                // A heap that had to grow would mark all of a night's plans again at each step.
-                                "-Xms" + heap + "m",
-                                "-XX:MaxTenuringThreshold=2",
-                                // Catalyst has thousands of lukewarm methods, which repay the second compiler late.
-                                "-XX:Tier4InvocationThreshold=60000",
-                                "-XX:Tier4MinInvocationThreshold=6000",
-                                "-XX:Tier4CompileThreshold=150000",
-                                "-XX:MetaspaceSize=256m",
-                                "-XX:+ExitOnOutOfMemoryError");
+                    case GATEWAY -> List.of("-XX:+UseG1GC", "-XX:MetaspaceSize=256m", "-XX:+ExitOnOutOfMemoryError");
                     case NAMENODE -> List.of("-XX:+UseG1GC", "-Xms64m", "-XX:+ExitOnOutOfMemoryError");
                     // Checksums need the optimising compiler.
                     case DATANODE -> small("-XX:TieredStopAtLevel=4");

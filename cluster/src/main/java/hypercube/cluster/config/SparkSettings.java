@@ -86,7 +86,7 @@ public final class SparkSettings {
                 .set("spark.hypercube.gateway.host", machine.address())
                 .set("spark.hypercube.gateway.port", spec.port(Port.GATEWAY))
                 .set("spark.hypercube.gateway.httpPort", spec.port(Port.GATEWAY_WEB))
-                .set("spark.hypercube.gateway.zookeeper", spec.endpoints(DaemonRole.ZOOKEEPER, Port.ZOOKEEPER))
+                .set("spark.hypercube.gateway.peers", spec.endpoints(DaemonRole.GATEWAY, Port.GATEWAY_WEB))
                 .set(
                         "spark.hypercube.gateway.machines",
                         spec.with(DaemonRole.WORKER).size())

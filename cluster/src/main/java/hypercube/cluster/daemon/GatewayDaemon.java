@@ -1,7 +1,5 @@
 package hypercube.cluster.daemon;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import hypercube.cluster.config.DaemonConfigFolder;
 import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.config.NodeContext;
@@ -48,9 +46,9 @@ public final class GatewayDaemon implements Daemon {
     /** What the gateway says of itself. One that says why it is not ready is alive, and is left to get there. */
     static DaemonHealth ask(ClusterSpec spec, Machine gateway) throws IOException {
         try {
-            byte[] state = new HttpRequests(spec.patience().dividedBy(2), Map.of())
+            new HttpRequests(spec.patience().dividedBy(2), Map.of())
                     .send("GET", spec.endpoint(gateway, Port.GATEWAY_WEB) + "/ready");
-            return new String(state, UTF_8).strip().equals("active") ? DaemonHealth.UP.leading() : DaemonHealth.UP;
+            return DaemonHealth.UP;
         } catch (HttpRequests.Unavailable notReady) {
             return DaemonHealth.of(DaemonHealth.State.JOINING, notReady.getMessage());
         }
@@ -64,7 +62,7 @@ public final class GatewayDaemon implements Daemon {
         NotReadyException.unless(!enrolment.gateway(), "the master still counts its predecessor");
         NotReadyException.unless(statusClient.haveLeader(DaemonRole.NAMENODE), "no NameNode leads");
         Files.createDirectories(context.folders().of(DaemonRole.GATEWAY));
-        // When all start together the first becomes active. By default its machine leads nothing else.
+        // When all start together the first to register gets the executors, and it should be the one tried first.
         Thread.sleep(context.spec().with(DaemonRole.GATEWAY).get(0).equals(context.machine()) ? 0 : HEAD_START_MILLIS);
         startedNanos = System.nanoTime();
         answered = false;

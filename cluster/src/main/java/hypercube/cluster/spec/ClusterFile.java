@@ -1,7 +1,7 @@
 package hypercube.cluster.spec;
 
-import hypercube.core.error.CodedException;
 import hypercube.store.disk.LocationParser;
+import hypercube.store.error.CodedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

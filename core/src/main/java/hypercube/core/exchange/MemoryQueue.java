@@ -1,19 +1,15 @@
 package hypercube.core.exchange;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 
-/** Lends out a fixed amount of memory, by urgency and then in the order of arrival, without blocking any thread. */
+/** Lends out a fixed amount of memory, first come first served, without blocking any thread. */
 public final class MemoryQueue {
     private final long capacityBytes;
-    private final Queue<Loan> waiting = new PriorityQueue<>(
-            Comparator.comparing((Loan loan) -> loan.urgency).thenComparingLong(loan -> loan.arrival));
-    private final AtomicLong arrivals = new AtomicLong();
+    private final Queue<Loan> waiting = new ArrayDeque<>();
     private long lentBytes;
 
     public MemoryQueue(long capacityBytes) {
@@ -23,13 +19,10 @@ public final class MemoryQueue {
     /** Closing it gives the memory back, or gives up the place in the queue. */
     public final class Loan implements AutoCloseable {
         private final long bytes;
-        private final Urgency urgency;
-        private final long arrival = arrivals.incrementAndGet();
         private final CompletableFuture<Void> granted = new CompletableFuture<>();
         private boolean isHeld;
 
-        private Loan(long bytes, Urgency urgency) {
-            this.urgency = urgency;
+        private Loan(long bytes) {
             this.bytes = bytes;
         }
 
@@ -50,8 +43,8 @@ public final class MemoryQueue {
     }
 
     /** A loan that is larger than the whole is granted when no other is out. */
-    public Loan borrow(long bytes, Urgency urgency) {
-        var loan = new Loan(Math.min(bytes, capacityBytes), urgency);
+    public Loan borrow(long bytes) {
+        var loan = new Loan(Math.min(bytes, capacityBytes));
         synchronized (this) {
             waiting.add(loan);
         }

@@ -1,29 +1,39 @@
 package hypercube.core.exchange;
 
-import hypercube.core.exchange.PeerFrame.Kind;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One member's end of the all-to-all exchanges among a fixed group of executors.
  *
- * <p>The frames of all the operations that run at once share their messages ({@link PeerLinks}). That is all that a
- * <i>wave</i> is, and no operation waits for another at a barrier.
+ * <p>Each link has one message in flight. Whatever is posted meanwhile travels together in the next, so the more
+ * operations run at once, the more of them share each message. That is all that a <i>wave</i> is, and no operation waits
+ * for another at a barrier.
  *
  * <p>A step ends only when every member has said that it has no more to send, so silence is never taken for an empty
- * answer.
+ * answer. Messages are numbered on each link. A repeated one is ignored, and a missing one breaks the exchange.
  */
 public final class PeerExchange {
+    private static final int MESSAGE_BYTES = 2 << 20;
+    private static final int MESSAGE_HEADER_BYTES = Integer.BYTES + Long.BYTES;
+    private static final int FRAME_HEADER_BYTES = 1 + Long.BYTES + 2 * Integer.BYTES;
+    private static final long MOST_QUEUED_BYTES = 64 << 20;
+    private static final int TRIES = 2;
+
     /** What the exchange needs from the engine that it runs in. */
     public interface Host {
-        /** Has the peer {@link #receive} the message. The result completes with its receipt, or fails in bounded time. */
+        /** Has the peer {@link #receive} the message. The result completes once it has, and fails in bounded time. */
         CompletableFuture<?> send(int peer, byte[] message);
 
         /** Hears what a member has {@link #announce announced}. It must not block. */
@@ -32,6 +42,14 @@ public final class PeerExchange {
 
     /** One all-to-all exchange of an operation. */
     public record Step(long operation, int number) {}
+
+    private enum Kind {
+        PART,
+        LAST,
+        NOTICE
+    }
+
+    private record Frame(Kind kind, Step step, byte[] payload) {}
 
     /**
      * What a step has brought.
@@ -49,24 +67,25 @@ public final class PeerExchange {
         Consumer<byte[]> taker;
     }
 
+    private static final class Link {
+        final Queue<Frame> queue = new ArrayDeque<>();
+        boolean isSending;
+        long sent;
+        long received;
+    }
+
     private final int self;
     private final Host host;
-    private final RelayGrid grid;
-    private final PeerLinks links;
+    private final List<Link> links;
     private final Map<Step, Inbox> inboxes = new HashMap<>();
     private final Set<Long> abandoned = new HashSet<>();
     private final CompletableFuture<Void> broken = new CompletableFuture<>();
+    private long queuedBytes;
 
-    public PeerExchange(int self, RelayGrid grid, Host host) {
+    public PeerExchange(int self, int members, Host host) {
         this.self = self;
-        this.grid = grid;
         this.host = host;
-        this.links = new PeerLinks(self, grid, host, this::deliver, this::close);
-    }
-
-    /** How many times a byte for this member crosses the network. */
-    public int hopsTo(int member) {
-        return grid.hops(self, member);
+        this.links = IntStream.range(0, members).mapToObj(peer -> new Link()).toList();
     }
 
     public int self() {
@@ -84,8 +103,8 @@ public final class PeerExchange {
 
     /** Adds to what the peer gets in this step. It waits while too much is queued for the network. */
     public void post(int peer, Step step, byte[] part) {
-        links.awaitRoom();
-        links.send(new PeerFrame(peer, Kind.PART, step, part));
+        awaitRoom();
+        send(peer, new Frame(Kind.PART, step, part));
     }
 
     /**
@@ -115,13 +134,13 @@ public final class PeerExchange {
             }
             inbox = inboxes.computeIfAbsent(step, any -> new Inbox());
         }
-        toEveryMember(Kind.LAST, step, last);
+        toEveryMember(new Frame(Kind.LAST, step, last));
         return inbox.complete;
     }
 
     /** Tells every member, this one included. A member hears another's notices in the order in which they were given. */
     public void announce(byte[] notice) {
-        toEveryMember(Kind.NOTICE, new Step(0, 0), notice);
+        toEveryMember(new Frame(Kind.NOTICE, new Step(0, 0), notice));
     }
 
     /** Fails the operation's steps here, and discards whatever still arrives for it. */
@@ -144,24 +163,100 @@ public final class PeerExchange {
         synchronized (this) {
             waiting = List.copyOf(inboxes.values());
             inboxes.clear();
+            links.forEach(link -> link.queue.clear());
+            notifyAll();
         }
-        links.close();
         waiting.forEach(inbox -> inbox.complete.completeExceptionally(cause));
     }
 
-    /** Takes a message that a peer has sent, and returns the receipt for it. One thread at a time may call it. */
-    public CompletableFuture<Void> receive(byte[] message) {
-        return links.receive(message);
-    }
-
-    /** Each member begins with its successor, so that they do not all turn to the same peer at once. */
-    private void toEveryMember(Kind kind, Step step, byte[] payload) {
-        for (int turn = 1; turn <= grid.members(); turn++) {
-            links.send(new PeerFrame((self + turn) % grid.members(), kind, step, payload));
+    /** Takes a message that a peer has sent. One thread at a time may call it. */
+    public void receive(byte[] message) {
+        var in = ByteBuffer.wrap(message);
+        int sender = in.getInt();
+        long number = in.getLong();
+        Link link = links.get(sender);
+        if (number > link.received) {
+            close(new IllegalStateException("Message %d from member %d is missing".formatted(link.received, sender)));
+        } else if (number == link.received) {
+            link.received++;
+            while (in.hasRemaining()) {
+                Kind kind = Kind.values()[in.get()];
+                var step = new Step(in.getLong(), in.getInt());
+                byte[] payload = new byte[in.getInt()];
+                in.get(payload);
+                deliver(new Frame(kind, step, payload));
+            }
         }
     }
 
-    private void deliver(PeerFrame frame) {
+    /** Each member begins with its successor, so that they do not all turn to the same peer at once. */
+    private void toEveryMember(Frame frame) {
+        for (int turn = 1; turn <= links.size(); turn++) {
+            send((self + turn) % links.size(), frame);
+        }
+    }
+
+    private void send(int peer, Frame frame) {
+        if (peer == self) {
+            deliver(frame);
+            return;
+        }
+        Link link = links.get(peer);
+        synchronized (this) {
+            if (broken.isDone()) {
+                return;
+            }
+            link.queue.add(frame);
+            queuedBytes += frame.payload().length;
+            if (link.isSending) {
+                return;
+            }
+            link.isSending = true;
+        }
+        sendNext(peer);
+    }
+
+    private void sendNext(int peer) {
+        Link link = links.get(peer);
+        List<Frame> frames = new ArrayList<>();
+        int bytes = MESSAGE_HEADER_BYTES;
+        long number;
+        synchronized (this) {
+            while (!link.queue.isEmpty() && bytes < MESSAGE_BYTES) {
+                Frame frame = link.queue.remove();
+                frames.add(frame);
+                bytes += FRAME_HEADER_BYTES + frame.payload().length;
+                queuedBytes -= frame.payload().length;
+            }
+            notifyAll();
+            link.isSending = !frames.isEmpty();
+            if (!link.isSending) {
+                return;
+            }
+            number = link.sent++;
+        }
+        var out = ByteBuffer.allocate(bytes).putInt(self).putLong(number);
+        for (Frame frame : frames) {
+            out.put((byte) frame.kind().ordinal());
+            out.putLong(frame.step().operation()).putInt(frame.step().number());
+            out.putInt(frame.payload().length).put(frame.payload());
+        }
+        transmit(peer, out.array(), TRIES);
+    }
+
+    private void transmit(int peer, byte[] message, int tries) {
+        host.send(peer, message).whenComplete((receipt, failure) -> {
+            if (failure == null) {
+                sendNext(peer);
+            } else if (tries > 1 && !broken.isDone()) {
+                transmit(peer, message, tries - 1);
+            } else {
+                close(new IllegalStateException("Member %d cannot reach member %d".formatted(self, peer), failure));
+            }
+        });
+    }
+
+    private void deliver(Frame frame) {
         if (frame.kind() == Kind.NOTICE) {
             host.hear(frame.payload());
             return;
@@ -176,7 +271,7 @@ public final class PeerExchange {
             isDiverted = frame.kind() == Kind.PART && inbox.taker != null;
             if (!isDiverted) {
                 (frame.kind() == Kind.LAST ? inbox.delivery.lasts() : inbox.delivery.parts()).add(frame.payload());
-                if (inbox.delivery.lasts().size() < grid.members()) {
+                if (inbox.delivery.lasts().size() < links.size()) {
                     return;
                 }
                 inboxes.remove(frame.step());
@@ -186,6 +281,17 @@ public final class PeerExchange {
             inbox.taker.accept(frame.payload());
         } else {
             inbox.complete.complete(inbox.delivery);
+        }
+    }
+
+    private synchronized void awaitRoom() {
+        try {
+            while (queuedBytes > MOST_QUEUED_BYTES && !broken.isDone()) {
+                wait();
+            }
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("The executor is stopping");
         }
     }
 }

@@ -3,8 +3,6 @@ package hypercube.core.exchange;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Comparator;
-import java.util.EnumMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -17,8 +15,7 @@ import java.util.function.IntConsumer;
 
 /**
  * An executor's threads for work on its layout. The operation that has had the least CPU time so far goes first, so a
- * selective query does not wait behind the passes of a large one. A piece that has begun cannot be pre-empted, so interactive
- * operations have threads of their own.
+ * selective query does not wait behind the passes of a large one.
  */
 public final class PriorityThreadPool implements AutoCloseable {
     private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();
@@ -30,27 +27,20 @@ public final class PriorityThreadPool implements AutoCloseable {
         }
     }
 
-    private final Map<Urgency, ThreadPoolExecutor> threadsFor = new EnumMap<>(Urgency.class);
+    private final ThreadPoolExecutor threads;
     private final AtomicLong arrivals = new AtomicLong();
 
     public PriorityThreadPool(int cores, ThreadFactory factory) {
         var order = Comparator.comparingLong(Piece::servedNanos).thenComparingLong(Piece::arrival);
-        for (Urgency urgency : Urgency.values()) {
-            var queue = new PriorityBlockingQueue<Runnable>(
-                    cores, (one, other) -> order.compare((Piece) one, (Piece) other));
-            threadsFor.put(urgency, new ThreadPoolExecutor(cores, cores, 1, TimeUnit.MINUTES, queue, factory));
-            threadsFor.get(urgency).prestartAllCoreThreads();
-        }
+        var queue =
+                new PriorityBlockingQueue<Runnable>(cores, (one, other) -> order.compare((Piece) one, (Piece) other));
+        threads = new ThreadPoolExecutor(cores, cores, 1, TimeUnit.MINUTES, queue, factory);
+        threads.prestartAllCoreThreads();
     }
 
     /** The work of one operation, whose time is added up. */
     public final class Account {
         private final AtomicLong servedNanos = new AtomicLong();
-        private final ThreadPoolExecutor threads;
-
-        private Account(ThreadPoolExecutor threads) {
-            this.threads = threads;
-        }
 
         /** Runs the pieces side by side. After a failure it starts no more, and ends once those under way have. */
         public CompletableFuture<Void> forEach(int pieces, IntConsumer work) {
@@ -96,12 +86,12 @@ public final class PriorityThreadPool implements AutoCloseable {
         }
     }
 
-    public Account newAccount(Urgency urgency) {
-        return new Account(threadsFor.get(urgency));
+    public Account newAccount() {
+        return new Account();
     }
 
     @Override
     public void close() {
-        threadsFor.values().forEach(ThreadPoolExecutor::shutdownNow);
+        threads.shutdownNow();
     }
 }

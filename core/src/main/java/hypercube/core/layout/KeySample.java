@@ -1,21 +1,19 @@
 package hypercube.core.layout;
 
 import java.io.Serializable;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * What some chunks say of one copy's key. Each chunk is counted alone, and the counts are added up.
  *
  * @param distinct the keys in a chunk
  * @param singles those that have one row there
- * @param runs the stretches of neighbouring rows that have one key
  * @param mostForecast the most keys that any chunk forecasts for the whole table, by Chao's estimator
  * @param frequent how many rows have each frequent key
  */
-record KeySample(long distinct, long singles, long runs, double mostForecast, Map<Long, Long> frequent)
-        implements Serializable {
+record KeySample(long distinct, long singles, double mostForecast, Map<Long, Long> frequent) implements Serializable {
     /** A key that has less of a chunk than this is not even counted. */
     private static final double FREQUENT = 1e-4;
 
@@ -23,9 +21,8 @@ record KeySample(long distinct, long singles, long runs, double mostForecast, Ma
     private static final double UNSEEN = 2;
 
     static KeySample of(long[] keys) {
-        var sorter = new RadixSorter(keys.length);
-        sorter.sortBy(keys, null);
-        long[] sorted = sorter.words();
+        long[] sorted = keys.clone();
+        Arrays.sort(sorted);
         Map<Long, Long> frequent = new HashMap<>();
         long distinct = 0;
         long singles = 0;
@@ -41,32 +38,14 @@ record KeySample(long distinct, long singles, long runs, double mostForecast, Ma
                 from = to;
             }
         }
-        long runs = IntStream.range(0, keys.length)
-                .filter(row -> row == 0 || keys[row] != keys[row - 1])
-                .count();
-        return new KeySample(
-                distinct, singles, runs, distinct + singles * (singles - 1.0) / (2 * doubles + 2), frequent);
+        return new KeySample(distinct, singles, distinct + singles * (singles - 1.0) / (2 * doubles + 2), frequent);
     }
 
     KeySample and(KeySample other) {
         Map<Long, Long> both = new HashMap<>(frequent);
         other.frequent.forEach((key, count) -> both.merge(key, count, Long::sum));
         return new KeySample(
-                distinct + other.distinct,
-                singles + other.singles,
-                runs + other.runs,
-                Math.max(mostForecast, other.mostForecast),
-                both);
-    }
-
-    /**
-     * The table's rows for each of its keys, on the low side. If most repeats are neighbours, the table is clustered by the
-     * key, and a chunk has all the rows of its keys.
-     */
-    double rowsPerKey(long sampledRows, long tableRows) {
-        boolean isClustered = 2 * (sampledRows - runs) > sampledRows - distinct;
-        double inChunks = sampledRows / Math.max(1.0, distinct);
-        return isClustered ? inChunks : Math.max(inChunks, tableRows / Math.max(1, UNSEEN * mostForecast));
+                distinct + other.distinct, singles + other.singles, Math.max(mostForecast, other.mostForecast), both);
     }
 
     /**

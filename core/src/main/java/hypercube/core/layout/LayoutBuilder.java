@@ -4,7 +4,6 @@ import hypercube.core.exchange.ByteReader;
 import hypercube.core.exchange.ByteWriter;
 import hypercube.core.exchange.PeerExchange;
 import hypercube.core.exchange.PriorityThreadPool;
-import hypercube.core.exchange.Urgency;
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.TileBlockReader;
@@ -76,7 +75,7 @@ public final class LayoutBuilder {
         this.spec = spec;
         this.assignment = assignment;
         this.exchange = exchange;
-        this.threads = pool.newAccount(Urgency.BATCH);
+        this.threads = pool.newAccount();
         this.storage = storage;
         this.host = host;
         this.shards = spec.tables().stream()
@@ -285,7 +284,7 @@ public final class LayoutBuilder {
                 to = Math.min(end, from + BLOCK_ROWS);
                 part.clear().number(shard).number(origin).number(sequence++);
                 part.append(blocks.write(shard, rows, columns, picks, noMasks, from, to));
-                networkBytes.addAndGet((long) exchange.hopsTo(owner) * part.length());
+                networkBytes.addAndGet(owner == exchange.self() ? 0 : part.length());
                 exchange.post(owner, step, part.toArray());
             }
         }

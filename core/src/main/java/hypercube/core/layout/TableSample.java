@@ -65,11 +65,6 @@ public final class TableSample implements Serializable {
         return frequent;
     }
 
-    /** The whole table's rows for each key of that copy. It is meant to err on the low side. */
-    public double rowsPerKey(long tableRows, int copy) {
-        return copy < keys.size() ? keys.get(copy).rowsPerKey(rows, tableRows) : 1;
-    }
-
     /**
      * What one copy of the whole table will take, with both ends of its index of twins. It is meant to err on the high side.
      *

@@ -55,20 +55,6 @@ public final class TwinIndex {
         return (int) rowOfSlot.get(slot);
     }
 
-    /** Replaces each row by its slot. */
-    public void toSlots(int[] rows) {
-        for (int i = 0; i < rows.length; i++) {
-            rows[i] = slot(rows[i]);
-        }
-    }
-
-    /** Replaces each position in the section that begins at this slot by its row. */
-    public void toRows(int firstSlot, int[] positions) {
-        for (int i = 0; i < positions.length; i++) {
-            positions[i] = row(firstSlot + positions[i]);
-        }
-    }
-
     /** The rows that have their twins in that shard, in the agreed order. */
     int[] rowsSharedWith(int shard) {
         int[] rows = new int[shared[shard]];

@@ -1,12 +1,5 @@
 package hypercube.core.plan;
 
-import static hypercube.core.cost.UnitCosts.CELL_NANOS;
-import static hypercube.core.cost.UnitCosts.INDEX_NANOS;
-import static hypercube.core.cost.UnitCosts.LOCAL_SHIP_NANOS;
-import static hypercube.core.cost.UnitCosts.REQUEST_NANOS;
-import static hypercube.core.cost.UnitCosts.SHIP_NANOS;
-import static hypercube.core.cost.UnitCosts.VISIT_NANOS;
-
 import hypercube.core.join.JoinOrder;
 import hypercube.core.join.TrieIndex;
 import hypercube.core.query.JoinQuery;
@@ -27,11 +20,15 @@ import java.util.stream.Stream;
  * are cut to fit the data's skew; and the cheapest wins.
  */
 public final class GridPlanner {
+    private static final double SHIP_NANOS = 200;
+    private static final double LOCAL_SHIP_NANOS = 100;
+    /** What a region spends on a row beyond what the join order's cost foresees, which ignores bands. */
+    private static final double VISIT_NANOS = 15;
+
+    private static final double REQUEST_NANOS = 100_000;
+    private static final double CELL_NANOS = 5e6;
     /** A cell with more of the rows than this could not be fetched again within the retry budget. */
     private static final double MOST_IN_ONE_CELL = 0.45;
-
-    /** Shorter joins fall on different machines in turn, and so load them evenly. */
-    private static final double LONG_JOIN_NANOS = 5e9;
 
     /** A cell also keeps its packed blocks, and may be somewhat larger than planned. */
     private static final double PACKED_AND_SPARE = 2;
@@ -174,8 +171,7 @@ public final class GridPlanner {
 
     /**
      * For given workers, the busiest one's rows. Otherwise time: the query's own, and what it takes from the others
-     * that are running, which is why a query in a batch gets a smaller grid than it would alone. But the others' passes
-     * go at the pace of the busiest machine, so a long join on a few machines takes as much from them as one on all.
+     * that are running, which is why a query in a batch gets a smaller grid than it would alone.
      */
     private double cost(ShareAssignment shares) {
         if (capacity.workers().isPresent()) {
@@ -189,10 +185,8 @@ public final class GridPlanner {
         double work = workNanos(shares);
         double busiest = shares.load() / shares.rows();
         double waves = Math.ceil((double) shares.cells() / capacity.machines());
-        double own = work * Math.max(busiest, shares.mostPoints()) * waves;
-        double even = work / capacity.machines();
-        double lopsided = Math.max(0, own - even) * Math.min(1, own / capacity.cores() / LONG_JOIN_NANOS);
-        double time = own + even * (capacity.queries() - 0.75) + lopsided * (capacity.queries() - 1);
+        double time = work * Math.max(busiest, shares.mostPoints()) * waves
+                + work / capacity.machines() * (capacity.queries() - 0.75);
         double exposed = capacity.machines() >= 3 && busiest > MOST_IN_ONE_CELL ? 1000 * busiest : 1;
         return time * exposed;
     }
@@ -201,7 +195,7 @@ public final class GridPlanner {
         double requests =
                 capacity.machines() * Math.min(4.0, shares.scheme().atomGroups().size());
         double indexing = fits(shares)
-                ? INDEX_NANOS * shares.indexed() + VISIT_NANOS * shares.visits()
+                ? JoinOrderCost.INDEX_NANOS * shares.indexed() + VISIT_NANOS * shares.visits()
                 : spillCosts
                         .cheapest(shares, orderOptimizer.atoms(), forRecovery(shares))
                         .nanos();

@@ -1,9 +1,5 @@
 package hypercube.core.plan;
 
-import static hypercube.core.cost.UnitCosts.INDEX_NANOS;
-import static hypercube.core.cost.UnitCosts.OUTPUT_NANOS;
-import static hypercube.core.cost.UnitCosts.SPARED_INDEX_NANOS;
-
 import hypercube.core.join.JoinOrder;
 import hypercube.core.query.JoinQuery;
 import java.util.ArrayList;
@@ -11,6 +7,10 @@ import java.util.List;
 
 /** A whole join order, followed from its first step to its last, and what it would cost in one region. */
 final class JoinOrderCost {
+    static final double INDEX_NANOS = 40;
+    /** A row of the first atom needs no hash table and seldom any sorting. */
+    private static final double SPARED_INDEX_NANOS = 15;
+
     private static final double WAITING_CORES = 32;
     private static final double SELDOM = 0.25;
     private static final double MOST_TUPLES = 1e100;
@@ -46,7 +46,7 @@ final class JoinOrderCost {
                 counted = Math.min(MOST_TUPLES, counted * partial.matches(atom));
             }
         }
-        nanos += OUTPUT_NANOS * tuples;
+        nanos += PartialJoinOrder.OUTPUT_NANOS * tuples;
         combinations = Math.min(MOST_TUPLES, tuples * counted);
     }
 

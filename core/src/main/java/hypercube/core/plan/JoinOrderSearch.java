@@ -1,7 +1,5 @@
 package hypercube.core.plan;
 
-import static hypercube.core.cost.UnitCosts.OUTPUT_NANOS;
-
 import hypercube.core.join.JoinOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,7 +66,7 @@ final class JoinOrderSearch {
         for (PartialJoinOrder longer : cheapestFirst(extensions)) {
             if (best == null || priced < EFFORT && StepRun.nanos(longer.runs(), 0) < least) {
                 List<StepRun> chain = completed(longer, component);
-                double nanos = StepRun.nanos(chain, OUTPUT_NANOS);
+                double nanos = StepRun.nanos(chain, PartialJoinOrder.OUTPUT_NANOS);
                 if (best == null || nanos < least) {
                     best = chain;
                     least = nanos;
@@ -81,7 +79,8 @@ final class JoinOrderSearch {
     }
 
     private static List<PartialJoinOrder> cheapestFirst(List<PartialJoinOrder> extensions) {
-        extensions.sort(Comparator.comparingDouble(partial -> StepRun.nanos(partial.runs(), OUTPUT_NANOS)));
+        extensions.sort(
+                Comparator.comparingDouble(partial -> StepRun.nanos(partial.runs(), PartialJoinOrder.OUTPUT_NANOS)));
         return extensions;
     }
 }

@@ -1,12 +1,5 @@
 package hypercube.core.plan;
 
-import static hypercube.core.cost.UnitCosts.CONDITION_NANOS;
-import static hypercube.core.cost.UnitCosts.FILTER_NANOS;
-import static hypercube.core.cost.UnitCosts.INTERSECTION_NANOS;
-import static hypercube.core.cost.UnitCosts.LOOKUP_NANOS;
-import static hypercube.core.cost.UnitCosts.ROW_NANOS;
-import static hypercube.core.cost.UnitCosts.SEARCH_STEP_NANOS;
-
 import hypercube.core.join.JoinOrder;
 import hypercube.core.query.JoinQuery;
 import java.util.ArrayList;
@@ -15,6 +8,14 @@ import java.util.List;
 
 /** Where the first steps of a join order have got to, which steps can follow, and what each costs for a tuple. */
 final class PartialJoinOrder {
+    static final double OUTPUT_NANOS = 30;
+
+    private static final double LOOKUP_NANOS = 15;
+    private static final double SEARCH_STEP_NANOS = 3;
+    private static final double ROW_NANOS = 6;
+    private static final double INTERSECTION_NANOS = 35;
+    private static final double FILTER_NANOS = 1.5;
+    private static final double CONDITION_NANOS = 30;
     /** Nothing is known of a condition that implies no bound. */
     private static final double CONDITION_PASSES = 0.7;
     /** A scan in place of an intersection gives up the worst case's guarantee, and so must win clearly. */

@@ -1,12 +1,5 @@
 package hypercube.core.plan;
 
-import static hypercube.core.cost.UnitCosts.NARROW_BYTES;
-import static hypercube.core.cost.UnitCosts.REVISIT_NANOS;
-import static hypercube.core.cost.UnitCosts.REWRITE_NANOS;
-import static hypercube.core.cost.UnitCosts.STREAM_NANOS;
-import static hypercube.core.cost.UnitCosts.TAKE_NANOS;
-import static hypercube.core.cost.UnitCosts.WIDE_BYTE_NANOS;
-
 import hypercube.core.join.PartRange;
 import hypercube.core.join.TrieIndex;
 import hypercube.core.shuffle.Slice;
@@ -25,6 +18,19 @@ final class SpillCostModel {
      * @param nanos of all cells, without their loops
      */
     record SpillStrategy(int[] refinement, int slices, double nanos) {}
+
+    private static final double STREAM_NANOS = 6;
+    /** To set a row aside, unpack it and index it. */
+    private static final double TAKE_NANOS = 70;
+    /** To set a row aside and write it to disk again. */
+    private static final double REWRITE_NANOS = 30;
+    /** An outer row is looked at again for each inner batch. */
+    private static final double REVISIT_NANOS = 30;
+
+    /** Those figures are for a few words. A wider row is read whole from disk each time, and copied as it is taken. */
+    private static final double NARROW_BYTES = 40;
+
+    private static final double WIDE_BYTE_NANOS = 0.5;
 
     /** The fraction of the memory that may be used, leaving room for the packed blocks and some to spare. */
     private static final double ROOM = 0.6;

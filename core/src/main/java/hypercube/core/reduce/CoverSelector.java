@@ -48,11 +48,6 @@ public final class CoverSelector {
                 });
     }
 
-    /** About how many rows of its table pass an atom's own filters. */
-    public long filteredRows(ReductionPlan.Relation atom) {
-        return Math.round(atom.tableRows() * selectivity.applyAsDouble(atom));
-    }
-
     public List<CoveringQuery> covers() {
         return List.copyOf(covers.values());
     }

@@ -1,13 +1,15 @@
 package hypercube.core.reduce;
 
-import static hypercube.core.cost.UnitCosts.PREDICATE_SCAN_PER_REVISION;
-import static hypercube.core.cost.UnitCosts.RANGE_SCAN_PER_REVISION;
-
 import hypercube.core.reduce.HopGraph.End;
 import java.util.List;
 
 /** Guesses what a revision would cost and remove. Its unit is a revision of all of the plan's largest table. */
 final class RevisionCostModel {
+    /** A revision that is led by this part of a table costs as much as scanning all of it. */
+    private static final double RANGE_SCAN_COST = 0.01;
+
+    private static final double PREDICATE_SCAN_COST = 0.03;
+
     private final ReductionPlan plan;
     private final LiveCounts counts;
     private final double largestTableRows;
@@ -64,8 +66,7 @@ final class RevisionCostModel {
         if (isCovered || counts.isEmpty(atom) || counts.isKnown(atom)) {
             return 0;
         }
-        return (relation.predicates().isEmpty() ? RANGE_SCAN_PER_REVISION : PREDICATE_SCAN_PER_REVISION)
-                * ofRows(relation.tableRows());
+        return (relation.predicates().isEmpty() ? RANGE_SCAN_COST : PREDICATE_SCAN_COST) * ofRows(relation.tableRows());
     }
 
     private double mostKeys(List<End> ends) {

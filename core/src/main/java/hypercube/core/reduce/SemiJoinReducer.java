@@ -3,7 +3,6 @@ package hypercube.core.reduce;
 import hypercube.core.exchange.MemoryQueue;
 import hypercube.core.exchange.PeerExchange;
 import hypercube.core.exchange.PriorityThreadPool;
-import hypercube.core.exchange.Urgency;
 import hypercube.core.layout.KeySelection;
 import hypercube.core.layout.LocalLayout;
 import hypercube.core.tile.ColumnarRows;
@@ -72,9 +71,8 @@ public final class SemiJoinReducer {
      * @param id positive, and never used again in this layout
      * @param temporary tables that were laid out for one query. The plan numbers them on from the layout's own
      */
-    public CompletableFuture<ReductionResult> reduce(
-            long id, ReductionPlan plan, List<LocalLayout> temporary, Urgency urgency) {
-        var reduction = new Reduction(id, plan, temporary.stream().reduce(layout, LocalLayout::and), urgency);
+    public CompletableFuture<ReductionResult> reduce(long id, ReductionPlan plan, List<LocalLayout> temporary) {
+        var reduction = new Reduction(id, plan, temporary.stream().reduce(layout, LocalLayout::and));
         reductions.put(id, reduction);
         return reduction.start();
     }
@@ -135,8 +133,7 @@ public final class SemiJoinReducer {
 
         private final long id;
         private final PassPlanner planner;
-        private final PriorityThreadPool.Account threads;
-        private final Urgency urgency;
+        private final PriorityThreadPool.Account threads = pool.newAccount();
         private final ConcurrentLinkedQueue<MemoryQueue.Loan> loans = new ConcurrentLinkedQueue<>();
         private final ShardReduction[] shards = new ShardReduction[layout.places()];
 
@@ -151,9 +148,7 @@ public final class SemiJoinReducer {
         private long filterBytes;
         private long networkBytes;
 
-        Reduction(long id, ReductionPlan plan, LocalLayout tables, Urgency urgency) {
-            this.urgency = urgency;
-            this.threads = pool.newAccount(urgency);
+        Reduction(long id, ReductionPlan plan, LocalLayout tables) {
             this.tables = tables;
             this.id = id;
             this.plan = plan;
@@ -197,7 +192,7 @@ public final class SemiJoinReducer {
         }
 
         private MemoryQueue.Loan borrow(MemoryQueue memory, long bytes) {
-            var loan = (exchange.self() == 0 ? memory : new MemoryQueue(0)).borrow(bytes, urgency);
+            var loan = (exchange.self() == 0 ? memory : new MemoryQueue(0)).borrow(bytes);
             loans.add(loan);
             if (isReleased) {
                 loan.close();
@@ -239,7 +234,7 @@ public final class SemiJoinReducer {
                         var sent = new PassCounts();
                         ObjIntConsumer<byte[]> toMember = (message, member) -> {
                             sent.filterBytes += message.length;
-                            sent.networkBytes += (long) exchange.hopsTo(member) * message.length;
+                            sent.networkBytes += member == exchange.self() ? 0 : message.length;
                             exchange.post(member, step, message);
                         };
                         PassCounts counts = tables.reading(() -> shards[place].run(pass, before, messages, toMember));

@@ -15,9 +15,6 @@ import java.util.function.ObjIntConsumer;
  *
  * <p>A shard sends each member one message, which has a section for each of that member's shards: the slots of the live
  * rows, and then their cycle masks if they have any. A message without any row is left out.
- *
- * <p>Each random access has a loop of its own. The processor can then overlap many cache misses, which it cannot while a
- * store's address waits for one of them.
  */
 final class TwinMessages {
     /** A message's header, a section's length and count, and the last word of its bitmap. */
@@ -44,13 +41,14 @@ final class TwinMessages {
         if (live.count == 0) {
             return;
         }
-        int[] liveSlots = new int[live.count];
-        RowSets.append(live.bits, 0, live.bits.length * Long.SIZE, liveSlots, 0);
-        twins.toSlots(liveSlots);
         long[] slots = RowSets.none(twins.slots());
-        RowSets.addAll(slots, liveSlots);
+        for (int at = 0; at < live.bits.length; at++) {
+            for (long word = live.bits[at]; word != 0; word &= word - 1) {
+                RowSets.add(slots, twins.slot(at * Long.SIZE + Long.numberOfTrailingZeros(word)));
+            }
+        }
         int[] ranks = live.masks == null ? null : RowSets.ranks(slots);
-        long[] masks = live.masks == null ? null : masksBySlot(live.masks, liveSlots, slots, ranks);
+        long[] masks = live.masks == null ? null : masksBySlot(live, twins, slots, ranks);
 
         var message = new ByteWriter();
         var section = new ByteWriter();
@@ -90,8 +88,10 @@ final class TwinMessages {
             }
             if (in.number() > 0) {
                 int[] rows = RowSetCodec.read(in);
-                twins.toRows(firstSlot, rows);
-                RowSets.addAll(bits, rows);
+                for (int i = 0; i < rows.length; i++) {
+                    rows[i] = twins.row(firstSlot + rows[i]);
+                    RowSets.add(bits, rows[i]);
+                }
                 if (hasMasks) {
                     masked.add(new Masked(rows, in));
                 }
@@ -105,21 +105,21 @@ final class TwinMessages {
         // Rows from a shard that has no masks keep all their bits.
         Arrays.fill(masks, -1);
         for (Masked some : masked) {
-            RowSets.toRanks(bits, ranks, some.rows());
-            for (int rank : some.rows()) {
-                masks[rank] = some.masks().word();
+            for (int row : some.rows()) {
+                masks[RowSets.rank(bits, ranks, row)] = some.masks().word();
             }
         }
         return new LiveRows(bits, masks);
     }
 
-    /** @param slotOfMask is overwritten */
-    private static long[] masksBySlot(long[] masks, int[] slotOfMask, long[] slots, int[] ranks) {
-        RowSets.toRanks(slots, ranks, slotOfMask);
-        long[] sorted = new long[masks.length];
-        for (int index = 0; index < masks.length; index++) {
-            sorted[slotOfMask[index]] = masks[index];
+    private static long[] masksBySlot(LiveRows live, TwinIndex twins, long[] slots, int[] ranks) {
+        long[] masks = new long[live.count];
+        for (int at = 0, index = 0; at < live.bits.length; at++) {
+            for (long word = live.bits[at]; word != 0; word &= word - 1) {
+                int slot = twins.slot(at * Long.SIZE + Long.numberOfTrailingZeros(word));
+                masks[RowSets.rank(slots, ranks, slot)] = live.masks[index++];
+            }
         }
-        return sorted;
+        return masks;
     }
 }

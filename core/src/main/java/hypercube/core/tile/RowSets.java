@@ -25,13 +25,6 @@ public final class RowSets {
         bits[row >>> 6] |= 1L << row;
     }
 
-    /** For a set that is still being built. */
-    public static void addAll(long[] bits, int[] rows) {
-        for (int row : rows) {
-            add(bits, row);
-        }
-    }
-
     /** The first row of the set from {@code from} on, or {@code to} if there is none before that. */
     public static int next(long[] bits, int from, int to) {
         if (from >= to) {
@@ -68,8 +61,8 @@ public final class RowSets {
     /** For each word of the set, how many rows come before it. */
     public static int[] ranks(long[] bits) {
         int[] ranks = new int[bits.length + 1];
-        for (int at = 0, before = 0; at < bits.length; at++) {
-            ranks[at + 1] = before += Long.bitCount(bits[at]);
+        for (int at = 0; at < bits.length; at++) {
+            ranks[at + 1] = ranks[at] + Long.bitCount(bits[at]);
         }
         return ranks;
     }
@@ -77,13 +70,6 @@ public final class RowSets {
     /** How many of the set's rows come before this one. */
     public static int rank(long[] bits, int[] ranks, int row) {
         return ranks[row >>> 6] + Long.bitCount(bits[row >>> 6] & (1L << row) - 1);
-    }
-
-    /** Replaces each row by its {@link #rank}. */
-    public static void toRanks(long[] bits, int[] ranks, int[] rows) {
-        for (int i = 0; i < rows.length; i++) {
-            rows[i] = rank(bits, ranks, rows[i]);
-        }
     }
 
     public static boolean has(long[] bits, int row) {

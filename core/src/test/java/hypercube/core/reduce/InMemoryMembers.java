@@ -3,7 +3,6 @@ package hypercube.core.reduce;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import hypercube.core.exchange.PriorityThreadPool;
-import hypercube.core.exchange.Urgency;
 import hypercube.core.layout.KeySelection;
 import hypercube.core.layout.KeyedShard;
 import hypercube.core.layout.LayoutBuilder;
@@ -20,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /** The members of one layout, in this process. Each split is scanned by any of them, and the last few tables are temporary. */
@@ -53,17 +51,10 @@ final class InMemoryMembers implements AutoCloseable {
         }
     }
 
-    /** Half of the networks relay. */
     InMemoryMembers(RandomLayout layout, int members, Random random) {
-        this(layout, members, random, seed -> seed % 2 != 0);
-    }
-
-    /** @param relays whether the network with that seed does */
-    InMemoryMembers(RandomLayout layout, int members, Random random, LongPredicate relays) {
         this.layout = layout;
         this.assignment = new ShardAssignment(layout.spec().shards(), members);
-        long seed = random.nextLong();
-        this.network = new InMemoryNetwork(members, seed, relays.test(seed));
+        this.network = new InMemoryNetwork(members, random.nextLong());
         List<int[]> scanners = layout.tables().stream()
                 .map(table -> random.ints(table.splits(), 0, members).toArray())
                 .toList();
@@ -101,12 +92,7 @@ final class InMemoryMembers implements AutoCloseable {
         long id = ++reductions;
         return new Running(
                 id,
-                onEach(member -> reducers.get(member)
-                                .reduce(
-                                        id,
-                                        plan,
-                                        temporaryOf(member),
-                                        id % 3 == 0 ? Urgency.INTERACTIVE : Urgency.BATCH))
+                onEach(member -> reducers.get(member).reduce(id, plan, temporaryOf(member)))
                         .thenApply(results -> {
                             results.forEach(result -> assertEquals(results.get(0), result, "what two members report"));
                             var rows = IntStream.range(0, results.get(0).atoms().size())

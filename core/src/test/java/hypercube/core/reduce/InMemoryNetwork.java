@@ -1,7 +1,6 @@
 package hypercube.core.reduce;
 
 import hypercube.core.exchange.PeerExchange;
-import hypercube.core.exchange.RelayGrid;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -39,12 +38,11 @@ final class InMemoryNetwork implements AutoCloseable {
     private byte[] lost;
     private volatile boolean hasLost;
 
-    InMemoryNetwork(int members, long seed, boolean relays) {
+    InMemoryNetwork(int members, long seed) {
         random = new Random(seed);
         latest = new byte[members * members][];
-        var grid = new RelayGrid(members, relays ? (int) Math.ceil(Math.sqrt(members)) : 1);
         exchanges = IntStream.range(0, members)
-                .mapToObj(member -> new PeerExchange(member, grid, new Port(member)))
+                .mapToObj(member -> new PeerExchange(member, members, new Port(member)))
                 .toList();
         exchanges.forEach(exchange ->
                 exchange.broken().whenComplete((never, cause) -> exchanges.forEach(other -> other.close(cause))));

@@ -110,16 +110,11 @@ class SemiJoinReducerTest {
     @ParameterizedTest
     @EnumSource
     void aLostMessageIsSentAgainOrFailsTheReduction(Loss loss) {
-        loseMessages(loss, false);
-        loseMessages(loss, true);
-    }
-
-    private static void loseMessages(Loss loss, boolean relays) {
         var struck = trials(0, 12, seed -> {
             var random = random(seed);
             var layout = RandomLayout.draw(random);
             var plan = new RandomPlans(random, layout).draw();
-            try (var members = new InMemoryMembers(layout, random.nextInt(2, 5), random, any -> relays)) {
+            try (var members = new InMemoryMembers(layout, random.nextInt(2, 5), random)) {
                 var whole = members.reduce(plan).await();
                 // Each pass has a message in each direction, at least.
                 members.network.lose(loss, random.nextInt(2 * whole.result().passes() - 1));

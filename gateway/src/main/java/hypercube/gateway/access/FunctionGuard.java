@@ -1,7 +1,7 @@
 package hypercube.gateway.access;
 
-import hypercube.core.error.CodedException;
 import hypercube.gateway.internals.SparkInternals;
+import hypercube.store.error.CodedException;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;

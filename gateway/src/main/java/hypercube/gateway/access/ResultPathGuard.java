@@ -1,9 +1,9 @@
 package hypercube.gateway.access;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
 import hypercube.store.disk.LocationParser;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.Path;
 

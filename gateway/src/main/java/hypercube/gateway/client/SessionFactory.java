@@ -2,9 +2,7 @@ package hypercube.gateway.client;
 
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.internals.RemoteConnectClient;
-import hypercube.gateway.leadership.Leadership;
-import hypercube.gateway.night.NightHost;
-import hypercube.gateway.night.NightRegistry;
+import hypercube.gateway.query.AvailableExecutors;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.DriverSettings;
 import hypercube.store.catalog.VersionScope;
@@ -42,8 +40,7 @@ public final class SessionFactory {
                 .config(DriverSettings.addTo(conf))
                 .create();
         SparkContext spark = session.sparkContext();
-        var serverContext = ServerContext.open(spark, Leadership.sole(), Optional.empty());
-        NightRegistry.open(new NightHost(serverContext, session.newSession(), "embedded", Optional.empty()));
+        ServerContext.open(spark, new AvailableExecutors.Local(spark.defaultParallelism()), Optional.empty());
         return session;
     }
 
@@ -54,12 +51,7 @@ public final class SessionFactory {
      *     JVM does not already trust its certificate
      */
     public static SparkSession remote(String url) {
-        return remote(url, () -> {});
-    }
-
-    /** @param forwarded is run before each answer that the gateway, being a standby, has fetched from the active one */
-    public static SparkSession remote(String url, Runnable forwarded) {
-        return RemoteConnectClient.connect(url, forwarded);
+        return RemoteConnectClient.connect(url);
     }
 
     /** Runs a statement with named arguments, in one round trip. */

@@ -1,13 +1,11 @@
 package hypercube.gateway.heartbeat;
 
-import hypercube.gateway.FullDisk;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.heartbeat.HeartbeatMessage.Address;
 import hypercube.gateway.heartbeat.HeartbeatMessage.Beat;
 import hypercube.gateway.heartbeat.HeartbeatMessage.Dismissals;
 import hypercube.gateway.heartbeat.HeartbeatMessage.MayLeave;
 import hypercube.gateway.internals.BlockServer;
-import hypercube.spark.executor.RemoteFailure;
 import java.io.File;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +39,6 @@ final class Heartbeater implements ExecutorPlugin {
         gateway = context;
         here = new Address(context.executorID(), blocks.host(), blocks.port());
         folders = BlockServer.foldersHere();
-        RemoteFailure.listen(this::leaveIfDiskIsFull);
         long beatMillis = GatewaySetting.PATIENCE.duration(context.conf()).toMillis()
                 / HeartbeatTracker.LOOKS
                 * HeartbeatTracker.BEAT;
@@ -58,22 +55,13 @@ final class Heartbeater implements ExecutorPlugin {
         }
     }
 
-    @Override
-    public void onTaskFailed(TaskFailedReason reason) {
-        if (reason instanceof ExceptionFailure failure) {
-            Throwable cause = failure.exception().getOrElse(() -> new Exception(failure.toErrorString()));
-            if (!RemoteFailure.isIn(cause)) {
-                leaveIfDiskIsFull(cause);
-            }
-        }
-    }
-
     /**
      * Spark would give the task back to the same full disk until it had failed too often. An executor that leaves is
      * only a lost worker, which every query survives; and its exit code tells the master to let the machine rest.
      */
-    private synchronized void leaveIfDiskIsFull(Throwable cause) {
-        if (FullDisk.hasCaused(cause)) {
+    @Override
+    public synchronized void onTaskFailed(TaskFailedReason reason) {
+        if (reason instanceof ExceptionFailure && reason.toErrorString().contains("No space left on device")) {
             try {
                 long held = folders.stream().mapToLong(FileUtils::sizeOf).sum();
                 if (gateway.ask(new MayLeave(here.executor(), held)).equals(true)) {

@@ -1,8 +1,8 @@
 package hypercube.gateway.internals;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +11,6 @@ import java.util.concurrent.Executors;
 import org.apache.commons.lang3.ThreadUtils;
 import org.apache.spark.SparkContext;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
-import org.apache.spark.sql.connect.execution.ExecuteThreadRunner;
 import org.apache.spark.sql.connect.service.ExecuteHolder;
 import org.apache.spark.sql.connect.service.ExecuteKey;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
@@ -31,14 +30,16 @@ public final class ConnectExecution {
     }
 
     public static boolean ownsThisThread() {
-        return Thread.currentThread().getClass().getDeclaringClass() == ExecuteThreadRunner.class;
+        return Thread.currentThread().getName().startsWith(THREAD_PREFIX);
     }
 
     public static ConnectExecution ofThisThread(SparkContext spark) {
+        String id = Thread.currentThread().getName().substring(THREAD_PREFIX.length());
         return CollectionConverters.asJava(
                         SparkConnectService$.MODULE$.executionManager().listExecuteHolders())
                 .stream()
-                .filter(holder -> spark.getJobTags().contains(holder.jobTag()))
+                .filter(holder ->
+                        holder.operationId().equals(id) && spark.getJobTags().contains(holder.jobTag()))
                 .findAny()
                 .map(ConnectExecution::new)
                 .orElseThrow(() -> new CodedException(ErrorCode.CANCELLED, "The client has left."));
@@ -81,6 +82,6 @@ public final class ConnectExecution {
     /** Returns the error that the client was sent, if any. */
     public Optional<Throwable> awaitEnd() {
         Uninterruptibles.joinUninterruptibly(thread);
-        return OptionConverters.toJava(holder.responseObserver().getError()).map(ConnectError::unwrap);
+        return OptionConverters.toJava(holder.responseObserver().getError());
     }
 }

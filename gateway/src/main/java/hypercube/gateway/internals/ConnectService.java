@@ -6,14 +6,9 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.sql.connect.service.SparkConnectService;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
 import org.sparkproject.connect.grpc.BindableService;
-import org.sparkproject.connect.grpc.Metadata;
 
 /** Spark's Connect service without Spark's listener, which has neither TLS nor more than one token. */
 public final class ConnectService {
-    /** The header in which a standby names the active gateway, on each call that it forwards and on the answer. */
-    public static final Metadata.Key<String> FORWARDED_TO =
-            Metadata.Key.of("hypercube-forwarded-to", Metadata.ASCII_STRING_MARSHALLER);
-
     private ConnectService() {}
 
     /** Starting the service opens that listener for a moment: on loopback, under a token that nobody has. */

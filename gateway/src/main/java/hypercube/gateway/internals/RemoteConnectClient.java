@@ -1,7 +1,7 @@
 package hypercube.gateway.internals;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import io.netty.channel.ChannelOption;
 import java.io.File;
 import java.io.IOException;
@@ -32,8 +32,7 @@ public final class RemoteConnectClient {
 
     private RemoteConnectClient() {}
 
-    /** @param forwarded is run before each answer that a standby has fetched from the active gateway */
-    public static org.apache.spark.sql.SparkSession connect(String url, Runnable forwarded) {
+    public static org.apache.spark.sql.SparkSession connect(String url) {
         try {
             var settings = SparkConnectClient.builder()
                     .userId(System.getProperty("user.name"))
@@ -52,8 +51,7 @@ public final class RemoteConnectClient {
                     .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
                     .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
                     .maxInboundMessageSize(settings.grpcMaxMessageSize())
-                    .intercept(MetadataUtils.newAttachHeadersInterceptor(headers), new ForwardingObserver(forwarded))
-                    .intercept(new LostGatewayInterceptor())
+                    .intercept(MetadataUtils.newAttachHeadersInterceptor(headers))
                     .build();
             return SparkSession.builder()
                     .client(new SparkConnectClient(settings.configuration(), channel))

@@ -1,13 +1,13 @@
 package hypercube.gateway.internals;
 
 import java.util.List;
+import org.apache.spark.ExecutorAllocationClient;
 import org.apache.spark.SparkContext;
-import org.apache.spark.resource.ResourceProfile;
 import org.apache.spark.scheduler.ExecutorProcessLost;
 import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.RemoveExecutor;
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
 import scala.Option;
-import scala.collection.immutable.Map;
+import scala.collection.immutable.Map$;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** This driver's dealings with its executors, and with Spark's standalone master, which starts and stops them. */
@@ -33,10 +33,18 @@ public record SparkMasterClient(SparkContext spark) {
         return spark.dagScheduler().activeJobs().nonEmpty();
     }
 
-    /** Stops no executor, but has no more than this many started. It does not wait for the master's answer. */
-    public void limit(int executors) {
-        ResourceProfile profile = spark.resourceProfileManager().defaultResourceProfile();
-        backend().doRequestTotalExecutors(new Map.Map1<>(profile, executors));
+    public int cores() {
+        return backend().totalCoreCount().get();
+    }
+
+    /** Stops no executor, but starts no more than this many. Returns whether the master has heard. */
+    public boolean limit(int executors) {
+        return spark.requestTotalExecutors(executors, 0, Map$.MODULE$.empty());
+    }
+
+    public void release(List<String> executors) {
+        ExecutorAllocationClient client = backend();
+        client.killExecutors(CollectionConverters.asScala(executors).toList(), false, false, true);
     }
 
     /** This driver counts it as lost at once, whether or not the master can be reached. */

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hypercube.gateway.Json;
-import hypercube.spark.night.BatchPage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -21,7 +20,7 @@ import org.apache.commons.io.IOUtils;
  * A night as one HTML file that needs nothing else: its data as JSON, and the scripts that draw it. Any thread may add
  * a query's report; only what the page shows is kept of it.
  */
-public final class ReportPage implements BatchPage {
+public final class ReportPage {
     /** Shared by all heat maps, which keeps the page of 2,000 queries on 2,000 workers to some megabytes. */
     private static final int MOST_SQUARES = 1_000_000;
 
@@ -35,7 +34,7 @@ public final class ReportPage implements BatchPage {
         this.squaresPerMap = Math.max(64, MOST_SQUARES / 2 / Math.max(1, queries));
     }
 
-    @Override
+    /** @param report the fields of a {@code _report.json} */
     public void add(String query, JsonNode report) {
         ObjectNode kept = JsonNodeFactory.instance.objectNode();
         Stream.of("estimated_rows", "shuffled_rows", "textbook_rows", "fallbacks", "blocks", "copied_from")
@@ -48,7 +47,7 @@ public final class ReportPage implements BatchPage {
         reports.put(query, kept);
     }
 
-    @Override
+    /** @param night anything that is written as the fields of {@code night.json} */
     public String html(String title, Object night) {
         ObjectNode data = Json.tree(night).put("title", title);
         data.path("queries")

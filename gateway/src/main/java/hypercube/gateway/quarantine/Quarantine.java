@@ -2,10 +2,10 @@ package hypercube.gateway.quarantine;
 
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.quarantine.QuarantineEntry.Verdict;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -107,20 +107,6 @@ public final class Quarantine {
                             .formatted(longestWait.toSeconds()));
         }
         return new Permit(fingerprint, trial);
-    }
-
-    /** Whether a query waits to be tried at this gateway. */
-    boolean hasSuspects() {
-        return folder.all().stream().anyMatch(entry -> entry.verdict() == Verdict.SUSPECT && isInForce(entry));
-    }
-
-    /** Holds new requests back, and says whether the others have ended in time. If not, it holds nothing back any more. */
-    boolean takeAllPermits(Duration longest) throws InterruptedException {
-        return permits.tryAcquire(ALL_PERMITS, longest.toMillis(), TimeUnit.MILLISECONDS);
-    }
-
-    void returnAllPermits() {
-        permits.release(ALL_PERMITS);
     }
 
     private boolean isInForce(QuarantineEntry entry) {

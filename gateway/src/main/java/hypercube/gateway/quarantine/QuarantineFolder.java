@@ -65,12 +65,6 @@ public record QuarantineFolder(Path folder) {
         }
     }
 
-    List<QuarantineEntry> all() {
-        return filesIn(entries()).stream()
-                .flatMap(file -> find(file.getName()).stream())
-                .toList();
-    }
-
     void remove(String fingerprint) {
         entries().resolve(fingerprint).toFile().delete();
     }

@@ -47,11 +47,6 @@ public record QueryFingerprint(String hash, boolean executes) {
                 : Optional.empty();
     }
 
-    /** The hash of a query that reaches the gateway as one of a night. It is the same as when it is sent alone. */
-    public static String ofText(String user, String sql) {
-        return of(UserContext.newBuilder().setUserId(user).build(), true, sql).hash();
-    }
-
     private static Optional<QueryFingerprint> ofPlan(UserContext user, Plan plan) {
         // A client's sql() sends a command, which only analyses a query. An action then sends the query as a root.
         boolean analyses = plan.getCommand().hasSqlCommand();

@@ -1,8 +1,8 @@
 package hypercube.gateway.query;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.gateway.Json;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -18,16 +18,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Who ran what on which version, as a line of JSON when it starts and another when it ends. A query whose start
- * cannot be logged does not run here, and another gateway is asked to take over.
+ * cannot be logged does not run here, and its client is sent to another gateway.
  */
 public final class AuditLog {
     private final String gateway;
     private final Writer out;
-    private final Runnable unwritable;
 
-    /** @param unwritable is run each time that a query is refused for that reason */
-    AuditLog(String gateway, Optional<Path> file, Runnable unwritable) throws IOException {
-        this.unwritable = unwritable;
+    AuditLog(String gateway, Optional<Path> file) throws IOException {
         this.gateway = gateway;
         if (file.isPresent()) {
             Files.createDirectories(file.get().toAbsolutePath().getParent());
@@ -52,15 +49,9 @@ public final class AuditLog {
         QuerySubmission request = query.request();
         var details = details(query);
         details.put("text", request.text());
-        started(request.user().name(), request.action(), details);
-    }
-
-    /** Logs the start of some work, which must not run here if this throws. */
-    public void started(String user, String action, Map<String, ?> details) {
         try {
-            write(user, action, "started", details);
+            write(request.user().name(), request.action(), "started", details);
         } catch (UncheckedIOException e) {
-            unwritable.run();
             throw new CodedException(ErrorCode.GATEWAY_UNAVAILABLE, e.getMessage() + ". Try another gateway.", e);
         }
     }

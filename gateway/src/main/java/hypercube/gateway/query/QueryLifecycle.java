@@ -1,9 +1,5 @@
 package hypercube.gateway.query;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
-import hypercube.core.schedule.QueryDemand;
-import hypercube.core.schedule.QueryLease;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.SessionSettingsGuard;
@@ -11,6 +7,8 @@ import hypercube.spark.Hypercube;
 import hypercube.spark.QueryStats;
 import hypercube.spark.scope.ScopeHandle;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import hypercube.store.version.VersionPin;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,7 +20,6 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.math.NumberUtils;
@@ -34,12 +31,15 @@ import org.apache.spark.util.CallSite;
 /** Takes one query through the gateway: it arrives, waits for workers and for its turn, runs, and ends. */
 public final class QueryLifecycle {
     private static final String JOB_GROUP = "hypercube-";
+    private static final String POOL = "spark.scheduler.pool";
+    private static final long POLL_MILLIS = 20;
 
     /** The local properties that make a thread's jobs a query's. */
     private static final List<String> JOB_PROPERTIES = List.of(
             "spark.jobGroup.id",
             "spark.job.description",
             "spark.job.interruptOnCancel",
+            POOL,
             CallSite.SHORT_FORM(),
             CallSite.LONG_FORM(),
             ServerContext.CALLER);
@@ -52,11 +52,10 @@ public final class QueryLifecycle {
     /** A script is a query that may call others, and goes on as itself after each. */
     private final Map<String, String> outerProperties = new HashMap<>();
 
-    private QueryLease lease;
+    private Admission.Ticket ticket;
     private QueryStats stats;
     private ScopeHandle scope;
     private Optional<VersionPin> pin = Optional.empty();
-    private Optional<Boolean> optimistic = Optional.empty();
 
     public QueryLifecycle(ServerContext serverContext, SparkSession session, QuerySubmission request) {
         this.serverContext = serverContext;
@@ -85,11 +84,6 @@ public final class QueryLifecycle {
         return query;
     }
 
-    /** As {@link QueryStats#setOptimistic}, before the query is admitted. */
-    public void setOptimistic(boolean isOptimistic) {
-        optimistic = Optional.of(isOptimistic);
-    }
-
     /** Settles the request's version, if that is still to be done, and keeps it from expiry until the query ends. */
     public void pinVersion() {
         pin = VersionCatalog.of(session).pin(session);
@@ -114,17 +108,8 @@ public final class QueryLifecycle {
     /** Waits, within bounds, until the query may run. From then on, this thread's jobs are the query's. */
     public void admit() throws InterruptedException {
         QuerySubmission request = query.request();
-        admit(serverContext
-                .scheduler()
-                .submit(QueryDemand.interactive(
-                        request.id(), serverContext.limitsOf(request.user()), request.group())));
-    }
-
-    /** The same for a query that has asked the scheduler already, as those of a batch have. Its end closes the lease. */
-    public void admit(QueryLease asked) throws InterruptedException {
-        QuerySubmission request = query.request();
-        lease = asked;
-        awaitTurn();
+        ticket = serverContext.admission().enter(request.user(), request.group());
+        int pool = awaitTurn();
         awaitWorkers();
         serverContext.audit().started(query);
         JOB_PROPERTIES.forEach(name -> outerProperties.put(name, spark.getLocalProperty(name)));
@@ -132,14 +117,10 @@ public final class QueryLifecycle {
         // Spark would otherwise walk the stack to name each RDD and job, and find only the gateway's own code.
         spark.setLocalProperty(CallSite.SHORT_FORM(), request.action() + " " + request.id());
         spark.setLocalProperty(CallSite.LONG_FORM(), "");
-        Hypercube.propertiesOf(lease).forEach((name, value) -> {
-            outerProperties.put(name, spark.getLocalProperty(name));
-            spark.setLocalProperty(name, value);
-        });
+        spark.setLocalProperty(POOL, "share-" + pool);
         spark.setLocalProperty(ServerContext.CALLER, request.user().name());
         scope = Hypercube.scope(session);
         stats = Hypercube.watch(session, query::estimated);
-        optimistic.ifPresent(stats::setOptimistic);
         query.start(stats, new StageProgress(new JavaSparkContext(spark).statusTracker(), jobGroup));
         cancelWhenStopped(query, spark, jobGroup);
     }
@@ -150,11 +131,12 @@ public final class QueryLifecycle {
 
     /** Returns what to throw at the client. */
     public CodedException fail(Throwable thrown) {
-        CodedFailure seen = CodedFailure.of(thrown, spark);
-        // A load that was stopped while it published may still have been published.
+        CodedFailure seen = CodedFailure.of(thrown);
+        // A load that was stopped while it published may still have been published. Any other query that a stopping
+        // Spark has broken, in whichever way, may be sent to another gateway.
         CodedFailure why = seen.code() == ErrorCode.OUTCOME_UNKNOWN
                 ? seen
-                : query.stopped().getNow(seen);
+                : query.stopped().getNow(spark.isStopped() ? CodedFailure.ofStoppingGateway(thrown) : seen);
         if (why.code() == ErrorCode.FAILED) {
             ServerContext.LOG.warn("Query {} failed", query.request().id(), thrown);
         }
@@ -167,41 +149,38 @@ public final class QueryLifecycle {
         return epochMillis > 0 ? Optional.of(Instant.ofEpochMilli(epochMillis)) : Optional.empty();
     }
 
-    /** Static, so that a query that is remembered keeps no session alive. */
+    /**
+     * The query's scope hears of this, and also stops what is not yet a job. Static, so that a query that is remembered
+     * keeps no session alive.
+     */
     private static void cancelWhenStopped(TrackedQuery query, SparkContext spark, String jobGroup) {
         query.stopped()
-                .thenAccept(why -> Hypercube.cancelJobGroup(
-                        spark, jobGroup, why.exception().getMessage()));
+                .thenAccept(
+                        why -> spark.cancelJobGroup(jobGroup, why.exception().getMessage()));
     }
 
-    private void awaitTurn() throws InterruptedException {
-        CompletableFuture<String> turn = lease.started();
+    private int awaitTurn() throws InterruptedException {
+        CompletableFuture<Integer> turn = ticket.turn();
         Duration wait = GatewaySetting.QUEUE_WAIT.duration(serverContext.conf());
         var moved = new CountDownLatch(1);
-        CompletableFuture.anyOf(turn, query.stopped()).whenComplete((any, failure) -> moved.countDown());
+        CompletableFuture.anyOf(turn, query.stopped()).thenRun(moved::countDown);
         if (!moved.await(wait.toMillis(), TimeUnit.MILLISECONDS)) {
             throw new CodedException(
                     ErrorCode.LIMIT_REACHED,
                     "The query waited %d s for its turn, behind %d running. Try later."
                             .formatted(
-                                    wait.toSeconds(),
-                                    serverContext.scheduler().status().runningQueries()));
+                                    wait.toSeconds(), serverContext.admission().running()));
         }
         query.failIfStopped();
-        try {
-            turn.get();
-        } catch (ExecutionException refusal) {
-            throw ExceptionUtils.asRuntimeException(refusal.getCause());
-        }
+        return turn.join();
     }
 
     /** The {@link ServerContext} stops every query if workers stay too few, which bounds this wait. */
     private void awaitWorkers() throws InterruptedException {
-        var moved = new CountDownLatch(1);
-        CompletableFuture.anyOf(serverContext.workers().gathered(), query.stopped())
-                .thenRun(moved::countDown);
-        moved.await();
-        query.failIfStopped();
+        while (!serverContext.enoughWorkers() || !serverContext.workers().settled()) {
+            query.failIfStopped();
+            Thread.sleep(POLL_MILLIS);
+        }
     }
 
     private void end(Optional<CodedFailure> outcome) {
@@ -211,14 +190,11 @@ public final class QueryLifecycle {
                 scope.close();
                 outerProperties.forEach(spark::setLocalProperty);
             }
-            if (lease != null && lease.isRunaway()) {
-                query.note("runaway", true);
-            }
             query.end(outcome);
         } finally {
             serverContext.queries().retire(query);
-            if (lease != null) {
-                lease.close();
+            if (ticket != null) {
+                ticket.close();
             }
         }
         pin.ifPresent(VersionPin::close);

@@ -1,18 +1,14 @@
 package hypercube.gateway.query;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
-import hypercube.core.schedule.Scheduler;
-import hypercube.core.schedule.UserLimits;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.ResultPathGuard;
 import hypercube.gateway.access.User;
 import hypercube.gateway.access.UserRegistry;
-import hypercube.gateway.leadership.Leadership;
 import hypercube.gateway.result.FileTransferArea;
-import hypercube.spark.Hypercube;
 import hypercube.store.disk.LocationParser;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,7 +25,7 @@ import org.apache.spark.sql.classic.SparkSession;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What all sessions of one driver share: the scheduler, the users, the audit log, and the watchdog. */
+/** What all sessions of one driver share: the queue of queries, the users, the audit log, and the watchdog. */
 public final class ServerContext {
     /** The session setting in which the server names whom it has authenticated. No analyst can change it. */
     public static final String CALLER = "spark.hypercube.gateway.caller";
@@ -43,46 +39,40 @@ public final class ServerContext {
 
     private final SparkContext spark;
     private final SparkConf conf;
-    private final Leadership leadership;
-    private final Scheduler scheduler;
+    private final Admission admission;
     private final AvailableExecutors workers;
     private final Optional<UserRegistry> users;
     private final AuditLog audit;
     private final QueryRegistry queries = new QueryRegistry();
     private final QueryCounters totals = new QueryCounters();
     private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
-            4,
+            3,
             new ThreadFactoryBuilder()
                     .setDaemon(true)
                     .setNameFormat("server-context-%d")
                     .build());
+    private long enoughWorkersNanos = System.nanoTime();
 
-    public interface PeriodicTask {
+    private interface PeriodicTask {
         void run() throws IOException;
     }
 
-    private ServerContext(SparkContext spark, Leadership leadership, Optional<UserRegistry> users) throws IOException {
+    private ServerContext(SparkContext spark, AvailableExecutors workers, Optional<UserRegistry> users)
+            throws IOException {
         this.spark = spark;
         this.conf = spark.getConf();
-        this.leadership = leadership;
+        this.workers = workers;
         this.users = users;
-        scheduler = Hypercube.scheduler(spark);
-        scheduler.limitQueries(GatewaySetting.QUERIES.count(conf));
-        workers = new AvailableExecutors(
-                spark.isLocal() ? 1 : GatewaySetting.MACHINES.count(conf),
-                () -> GatewaySetting.MIN_WORKERS.count(conf));
+        admission = new Admission(GatewaySetting.QUERIES.count(conf), GatewaySetting.ANALYST_WAITING.count(conf));
         audit = new AuditLog(
                 GatewaySetting.NAME.text(conf),
-                GatewaySetting.AUDIT_FILE.find(conf).map(LocationParser::local),
-                leadership::offer);
+                GatewaySetting.AUDIT_FILE.find(conf).map(LocationParser::local));
     }
 
     /** @param users none if every client is trusted as an operator */
-    public static ServerContext open(SparkContext spark, Leadership leadership, Optional<UserRegistry> users) {
+    public static ServerContext open(SparkContext spark, AvailableExecutors workers, Optional<UserRegistry> users) {
         try {
-            var serverContext = new ServerContext(spark, leadership, users);
-            Hypercube.membership(spark).subscribe(serverContext.workers);
-            leadership.onChange(() -> {}, serverContext::stopOverdue);
+            var serverContext = new ServerContext(spark, workers, users);
             serverContext.every(Duration.ofMillis(500), serverContext::stopOverdue);
             serverContext.every(
                     Duration.ofHours(1), () -> serverContext.transferArea().sweep());
@@ -105,15 +95,6 @@ public final class ServerContext {
                 LocationParser.isUrl(store) ? LocationParser.writable(store) : new Path(new File(store).toURI()), name);
     }
 
-    /** Makes the session this user's. */
-    public static void actFor(SparkSession session, User user) {
-        session.sessionState().conf().setConfString(CALLER, user.name());
-        if (!user.mayDoAnything()) {
-            // A hint would hand a join to Spark, whose joins have no estimate and so no limit.
-            session.conf().set("spark.sql.optimizer.disableHints", true);
-        }
-    }
-
     /** A session that an admitted query has opened for its own work, as a load does, acts for that query's user. */
     public User caller(SparkSession session) {
         String working = Objects.toString(session.sparkContext().getLocalProperty(CALLER), "");
@@ -130,19 +111,8 @@ public final class ServerContext {
         return conf;
     }
 
-    public Scheduler scheduler() {
-        return scheduler;
-    }
-
-    /** What the scheduler allows this user. */
-    public UserLimits limitsOf(User user) {
-        return user.mayDoAnything()
-                ? UserLimits.none(user.name())
-                : new UserLimits(user.name(), user.queries(), GatewaySetting.ANALYST_WAITING.count(conf));
-    }
-
-    public Leadership leadership() {
-        return leadership;
+    public Admission admission() {
+        return admission;
     }
 
     public AvailableExecutors workers() {
@@ -173,19 +143,24 @@ public final class ServerContext {
         return new FileTransferArea(folder(conf, "spool"));
     }
 
-    /** Stops the queries that may not go on. Spark would let a job wait for executors for ever. */
+    boolean enoughWorkers() {
+        return workers.held() >= GatewaySetting.MIN_WORKERS.count(conf);
+    }
+
+    /** Spark would let a job wait for executors for ever. */
     private void stopOverdue() {
-        Duration lacking = workers.shortage();
+        if (enoughWorkers()) {
+            enoughWorkersNanos = System.nanoTime();
+        }
+        Duration lacking = Duration.ofNanos(System.nanoTime() - enoughWorkersNanos);
         Duration workerWait = GatewaySetting.WORKER_WAIT.duration(conf);
         Duration timeout = GatewaySetting.QUERY_TIMEOUT.duration(conf);
         for (TrackedQuery query : queries.live()) {
             String user = query.request().user().name();
-            if (!leadership.isActive()) {
-                query.stop(ErrorCode.GATEWAY_UNAVAILABLE, "Another gateway has taken over. Send the query again.");
-            } else if (lacking.compareTo(workerWait) > 0 && query.elapsed().compareTo(workerWait) > 0) {
+            if (lacking.compareTo(workerWait) > 0 && query.elapsed().compareTo(workerWait) > 0) {
                 query.stop(
                         ErrorCode.TOO_FEW_WORKERS,
-                        "After %d s this gateway has %d workers and needs %d. The others are down or out of reach. Try later."
+                        "After %d s this gateway has %d workers and needs %d: the others are down, or busy at another gateway. Try later."
                                 .formatted(
                                         workerWait.toSeconds(),
                                         workers.held(),
@@ -199,8 +174,7 @@ public final class ServerContext {
         }
     }
 
-    /** Repeats a chore until the driver stops. */
-    public void every(Duration period, PeriodicTask task) {
+    private void every(Duration period, PeriodicTask task) {
         Runnable guarded = () -> {
             try {
                 if (spark.isStopped()) {

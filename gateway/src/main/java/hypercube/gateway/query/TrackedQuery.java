@@ -1,12 +1,12 @@
 package hypercube.gateway.query;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.core.report.QueryEstimate;
 import hypercube.core.report.QueryReport;
 import hypercube.core.report.ReductionReport;
 import hypercube.gateway.CodedFailure;
 import hypercube.spark.QueryStats;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.LinkedHashMap;

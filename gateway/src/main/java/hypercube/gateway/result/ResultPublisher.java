@@ -1,8 +1,8 @@
 package hypercube.gateway.result;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
@@ -16,12 +16,6 @@ import org.apache.hadoop.fs.Path;
  * that wakes up late cannot add to a published result.
  */
 public final class ResultPublisher implements AutoCloseable {
-    /** The one step that makes a result appear. It fails if the target exists. */
-    public interface Renamer {
-        void rename(Path source, Path target) throws IOException;
-    }
-
-    private final Renamer renamer;
     private final Path target;
     private final Path drafts;
     private final Path mine;
@@ -29,14 +23,9 @@ public final class ResultPublisher implements AutoCloseable {
     private boolean published;
 
     public ResultPublisher(Path target) throws IOException {
-        this(target, GatewayFiles::rename);
-    }
-
-    public ResultPublisher(Path target, Renamer renamer) throws IOException {
         if (target.isRoot() || GatewayFiles.of(target).exists(target)) {
             throw taken(target);
         }
-        this.renamer = renamer;
         this.target = target;
         this.drafts = new Path(target.getParent(), "." + target.getName() + ".drafts");
         this.mine = new Path(drafts, UUID.randomUUID().toString());
@@ -77,7 +66,7 @@ public final class ResultPublisher implements AutoCloseable {
     private void publishDraft(String report) throws IOException {
         GatewayFiles.write(new Path(draft, "_report.json"), report.getBytes(StandardCharsets.UTF_8));
         try {
-            renamer.rename(draft, target);
+            GatewayFiles.rename(draft, target);
         } catch (FileAlreadyExistsException e) {
             throw taken(target);
         }

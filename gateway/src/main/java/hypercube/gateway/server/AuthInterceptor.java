@@ -1,25 +1,40 @@
 package hypercube.gateway.server;
 
 import com.google.common.util.concurrent.RateLimiter;
-import hypercube.core.error.CodedException;
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.access.RequestGuard;
 import hypercube.gateway.access.User;
+import hypercube.gateway.internals.ConnectSession;
 import hypercube.gateway.query.ServerContext;
+import hypercube.store.catalog.VersionScope;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
+import org.apache.spark.SparkContext;
+import org.apache.spark.connect.proto.ExecutePlanRequest;
+import org.apache.spark.connect.proto.FetchErrorDetailsRequest;
+import org.apache.spark.connect.proto.ReattachExecuteRequest;
+import org.apache.spark.connect.proto.ReleaseSessionRequest;
+import org.apache.spark.connect.proto.UserContext;
 import org.sparkproject.connect.grpc.Context;
-import org.sparkproject.connect.grpc.Contexts;
+import org.sparkproject.connect.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.sparkproject.connect.grpc.Grpc;
 import org.sparkproject.connect.grpc.Metadata;
 import org.sparkproject.connect.grpc.ServerCall;
 import org.sparkproject.connect.grpc.ServerCallHandler;
 import org.sparkproject.connect.grpc.ServerInterceptor;
 import org.sparkproject.connect.grpc.Status;
+import org.sparkproject.connect.protobuf.Message;
 
-/** Authenticates every call, before anything else looks at it. */
-record AuthInterceptor(ServerContext serverContext) implements ServerInterceptor {
-    /** The token's owner. Empty if every client is trusted as an operator. */
-    static final Context.Key<Optional<User>> USER = Context.key("user");
-
+/**
+ * Authenticates and checks every request before Spark sees it.
+ *
+ * <p>Spark keeps sessions, results and interrupts apart by a user's name that the client is free to choose. This
+ * interceptor puts the token's owner in its place, so that one user cannot reach another's, even knowing its id.
+ */
+record AuthInterceptor(ServerContext serverContext, SparkContext spark) implements ServerInterceptor {
     private static final Metadata.Key<String> AUTHORIZATION =
             Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
 
@@ -35,17 +50,123 @@ record AuthInterceptor(ServerContext serverContext) implements ServerInterceptor
             user = serverContext.users().map(users -> users.authenticate(token.replaceFirst("^Bearer ", "")));
         } catch (CodedException refusal) {
             if (BAD_TOKENS_LOGGED_PER_SECOND.tryAcquire()) {
-                serverContext
-                        .audit()
-                        .refused(addressOf(call), call.getMethodDescriptor().getBareMethodName(), refusal);
+                audit(call, addressOf(call), refusal);
             }
             refuse(call, refusal);
             return new ServerCall.Listener<>() {};
         }
-        return Contexts.interceptCall(Context.current().withValue(USER, user), call, headers, next);
+        return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
+            private boolean refused;
+
+            @Override
+            @SuppressWarnings("unchecked")
+            public void onMessage(Q request) {
+                try {
+                    if (!refused) {
+                        Message accepted = letIn((Message) request, user);
+                        if (accepted instanceof ExecutePlanRequest execution) {
+                            abandonIfCancelled(execution);
+                        }
+                        super.onMessage((Q) accepted);
+                    }
+                } catch (CodedException refusal) {
+                    refused = true;
+                    audit(call, user.map(User::name).orElse(addressOf(call)), refusal);
+                    refuse(call, refusal);
+                }
+            }
+
+            @Override
+            public void onHalfClose() {
+                if (!refused) {
+                    try (var scope = VersionScope.open(spark)) {
+                        PlainQueryInterceptor.during(super::onHalfClose);
+                    }
+                }
+            }
+        };
     }
 
-    static String addressOf(ServerCall<?, ?> call) {
+    private Message letIn(Message request, Optional<User> user) {
+        var contextField = request.getDescriptorForType().findFieldByName("user_context");
+        String name = user.map(User::name).orElse(((UserContext) request.getField(contextField)).getUserId());
+        Message own = request.toBuilder()
+                .setField(contextField, UserContext.newBuilder().setUserId(name).build())
+                .build();
+        Optional<User> analyst = user.filter(known -> !known.mayDoAnything());
+        analyst.ifPresent(known -> new RequestGuard(known, serverContext.pathGuard()).check(own));
+        String sessionId =
+                (String) request.getField(request.getDescriptorForType().findFieldByName("session_id"));
+        if (request instanceof ReattachExecuteRequest reattach) {
+            refuseIfInDoubt(new ConnectSession(name, sessionId), reattach);
+        }
+        if (!(request instanceof ReleaseSessionRequest || request instanceof FetchErrorDetailsRequest)) {
+            open(new ConnectSession(name, sessionId), analyst);
+        }
+        return own instanceof ExecutePlanRequest execution && !execution.hasOperationId()
+                ? execution.toBuilder()
+                        .setOperationId(UUID.randomUUID().toString())
+                        .build()
+                : own;
+    }
+
+    /**
+     * A client whose connection has broken asks for its operation again. If Spark says that there is none, the client
+     * sends the request a second time, although a gateway that has since died may have carried it out. Spark catches
+     * that only if the request names the server's side of its session, and the first request of a session does not.
+     */
+    private static void refuseIfInDoubt(ConnectSession session, ReattachExecuteRequest reattach) {
+        if (!reattach.hasClientObservedServerSideSessionId() && !session.hasOperation(reattach.getOperationId())) {
+            throw new CodedException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The connection broke, and this gateway does not know whether the request took effect. "
+                            + "Start a new session. Repeat a load only with its key, or if CALL versions() lacks it.");
+        }
+    }
+
+    /** Not in onCancel, which waits behind the handler, and so for the query to end. */
+    private static void abandonIfCancelled(ExecutePlanRequest execution) {
+        Context.CancellationListener listener = ended -> {
+            if (ended.cancellationCause() != null) {
+                abandon(execution);
+            }
+        };
+        Context.current().addListener(listener, Runnable::run);
+    }
+
+    /** A client that cannot come back for its answer has gone for good, and its query goes with it. */
+    private static void abandon(ExecutePlanRequest execution) {
+        if (execution.getRequestOptionsList().stream()
+                .noneMatch(option -> option.getReattachOptions().getReattachable())) {
+            new ConnectSession(execution.getUserContext().getUserId(), execution.getSessionId())
+                    .interrupt(execution.getOperationId());
+        }
+    }
+
+    private void open(ConnectSession wanted, Optional<User> analyst) {
+        if (analyst.isPresent() && !wanted.isOpen()) {
+            int open = ConnectSession.countOf(wanted.user());
+            if (open >= GatewaySetting.ANALYST_SESSIONS.count(serverContext.conf())) {
+                throw new CodedException(
+                        ErrorCode.LIMIT_REACHED,
+                        "%s already has %d sessions. Stop one.".formatted(wanted.user(), open));
+            }
+        }
+        try {
+            var session = wanted.open();
+            session.sessionState().conf().setConfString(ServerContext.CALLER, wanted.user());
+            // A hint would hand a join to Spark, whose joins have no estimate and so no limit.
+            analyst.ifPresent(any -> session.conf().set("spark.sql.optimizer.disableHints", true));
+        } catch (Exception closedOrMalformed) {
+            // Spark is about to find the same, and says so in the words that its clients act on.
+        }
+    }
+
+    private void audit(ServerCall<?, ?> call, String who, CodedException why) {
+        serverContext.audit().refused(who, call.getMethodDescriptor().getBareMethodName(), why);
+    }
+
+    private static String addressOf(ServerCall<?, ?> call) {
         return String.valueOf(call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR));
     }
 

@@ -4,20 +4,15 @@ import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.connections.HalfOpenConnectionReaper;
 import hypercube.gateway.internals.ConnectService;
 import hypercube.gateway.quarantine.Quarantine;
-import hypercube.gateway.quarantine.TrialHandover;
 import hypercube.gateway.query.ServerContext;
 import hypercube.store.disk.LocationParser;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
-import org.sparkproject.connect.grpc.ChannelCredentials;
-import org.sparkproject.connect.grpc.InsecureChannelCredentials;
 import org.sparkproject.connect.grpc.Server;
 import org.sparkproject.connect.grpc.netty.NettyServerBuilder;
 
@@ -28,8 +23,7 @@ final class ConnectServer {
 
     private ConnectServer() {}
 
-    static Server start(SparkContext spark, ServerContext serverContext, Optional<Quarantine> crashes)
-            throws IOException, GeneralSecurityException {
+    static Server start(SparkContext spark, ServerContext serverContext) throws IOException {
         SparkConf conf = serverContext.conf();
         var address = new InetSocketAddress(GatewaySetting.HOST.text(conf), GatewaySetting.PORT.count(conf));
         var server = NettyServerBuilder.forAddress(address)
@@ -38,25 +32,18 @@ final class ConnectServer {
                 .permitKeepAliveWithoutCalls(true)
                 .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
                 .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
-                .intercept(new StoppedSparkInterceptor(spark))
                 .addService(ConnectService.start(spark));
-        Duration workerWait = GatewaySetting.WORKER_WAIT.duration(conf);
-        crashes.ifPresent(quarantine -> {
-            new TrialHandover(quarantine, serverContext.leadership(), workerWait).start();
-            server.intercept(new QuarantineInterceptor(quarantine));
-        });
-        server.intercept(new RequestInterceptor(serverContext, spark));
-        ChannelCredentials toOthers = serverContext.users().isPresent()
-                ? SecuritySettings.trustOwnCertificate(conf)
-                : InsecureChannelCredentials.create();
-        server.intercept(new StandbyInterceptor(serverContext.leadership(), toOthers, workerWait));
+        GatewaySetting.QUARANTINE_FOLDER
+                .find(conf)
+                .ifPresent(folder -> server.intercept(
+                        new QuarantineInterceptor(new Quarantine(conf, LocationParser.local(folder)))));
         GatewaySetting.CALLERS_FOLDER.find(conf).ifPresent(folder -> {
             var copy = ServerContext.folder(conf, "callers/" + GatewaySetting.NAME.text(conf));
             new HalfOpenConnectionReaper(address, LocationParser.local(folder), copy, Duration.ofSeconds(PING_SECONDS))
                     .watch(server);
         });
-        // The last to be added is the first to be passed, so unauthenticated clients are never logged or forwarded.
-        server.intercept(new AuthInterceptor(serverContext));
+        // The last to be added is the first to be passed, so unauthenticated clients are never logged.
+        server.intercept(new AuthInterceptor(serverContext, spark));
         if (serverContext.users().isPresent()) {
             server.useTransportSecurity(
                     new File(GatewaySetting.TLS_CERTIFICATE.text(conf)), new File(GatewaySetting.TLS_KEY.text(conf)));

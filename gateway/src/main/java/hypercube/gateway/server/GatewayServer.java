@@ -1,22 +1,16 @@
 package hypercube.gateway.server;
 
-import hypercube.core.error.CodedException;
 import hypercube.gateway.GatewayExitCode;
-import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.UserRegistry;
+import hypercube.gateway.executors.ExecutorPool;
 import hypercube.gateway.internals.WebTab;
-import hypercube.gateway.leadership.Election;
-import hypercube.gateway.leadership.ExecutorAllocation;
-import hypercube.gateway.leadership.Leadership;
-import hypercube.gateway.night.NightHost;
-import hypercube.gateway.night.NightRegistry;
 import hypercube.gateway.page.RecentQueries;
-import hypercube.gateway.quarantine.Quarantine;
+import hypercube.gateway.query.AvailableExecutors;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.DriverSettings;
 import hypercube.gateway.watchdog.Watchdog;
 import hypercube.store.catalog.VersionCatalog;
-import hypercube.store.disk.LocationParser;
+import hypercube.store.error.CodedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -54,6 +48,7 @@ public final class GatewayServer {
     private static SparkContext start(SparkConf conf) throws Exception {
         Optional<String> adminToken = SecuritySettings.apply(conf);
         DriverSettings.addTo(ServerSettings.addTo(KerberosLogin.addTo(conf)));
+        var pool = new ExecutorPool(conf);
 
         SparkContext spark = SparkSession.builder()
                 .config(conf.setIfMissing("spark.app.name", "hypercube"))
@@ -67,41 +62,27 @@ public final class GatewayServer {
                 })
                 .getOrCreate()
                 .sparkContext();
-        Leadership leadership = Election.join(spark);
-        if (!spark.isLocal()) {
-            ExecutorAllocation.start(spark, leadership);
-        }
         ServerContext serverContext = ServerContext.open(
                 spark,
-                leadership,
+                spark.isLocal() ? new AvailableExecutors.Local(spark.defaultParallelism()) : pool,
                 adminToken.map(token -> new UserRegistry(ServerContext.folder(conf, "users"), token)));
+        if (!spark.isLocal()) {
+            pool.start(spark, serverContext);
+        }
         WebTab.attach(spark, () -> RecentQueries.html(serverContext.queries().all()));
-        var quarantine = GatewaySetting.QUARANTINE_FOLDER
-                .find(conf)
-                .map(folder -> new Quarantine(conf, LocationParser.local(folder)));
-        String address = GatewaySetting.HOST.text(conf) + ":" + GatewaySetting.PORT.text(conf);
-        var nights = NightRegistry.open(
-                new NightHost(serverContext, SparkSession.active().newSession(), address, quarantine));
-        ConnectServer.start(spark, serverContext, quarantine);
+        ConnectServer.start(spark, serverContext);
         var watchdog = Watchdog.start(spark, serverContext);
         var warm = new AtomicBoolean();
-        StatusServer.start(serverContext, () -> {
+        StatusServer.start(serverContext, pool::demand, () -> {
             if (!warm.get()) {
                 return Optional.of("it is opening the store");
-            } else if (leadership.leader().isEmpty()) {
-                return Optional.of("ZooKeeper has not said which gateway is active");
-            } else if (leadership.expectsLead()) {
-                return Optional.of("it waits for the lead, to try the queries that it crashed under");
-            } else if (leadership.isActive() && !serverContext.workers().hasHadAny()) {
+            } else if (!spark.isLocal() && pool.awaitsFirstExecutor()) {
                 return Optional.of("no executor has started yet");
             }
             return watchdog.whyNotReady();
         });
-        SparkSession session = SparkSession.active().newSession();
-        warmUp(session);
+        warmUp(SparkSession.active().newSession());
         warm.set(true);
-        nights.followLeadership();
-        new PlannerWarmUp(session, () -> !leadership.isActive()).start();
         return spark;
     }
 

@@ -5,6 +5,8 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.sun.net.httpserver.HttpServer;
 import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.Json;
+import hypercube.gateway.executors.ExecutorDemand;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.query.TrackedQuery;
 import java.io.IOException;
@@ -16,14 +18,15 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.apache.spark.SparkConf;
 
-/** Counts for supervisors and Prometheus. It shows no name, query or data, and changes nothing. */
+/** Counts for supervisors, Prometheus and the other gateways. It shows no name, query or data, and changes nothing. */
 final class StatusServer {
     private record Page(int status, String text) {}
 
     private StatusServer() {}
 
     /** @param notReady why the gateway cannot serve now; empty if it can */
-    static void start(ServerContext serverContext, Supplier<Optional<String>> notReady) throws IOException {
+    static void start(ServerContext serverContext, Supplier<ExecutorDemand> demand, Supplier<Optional<String>> notReady)
+            throws IOException {
         SparkConf conf = serverContext.conf();
         var http = HttpServer.create(
                 new InetSocketAddress(GatewaySetting.HOST.text(conf), GatewaySetting.HTTP_PORT.count(conf)), 0);
@@ -32,8 +35,9 @@ final class StatusServer {
                 "/ready",
                 () -> notReady.get()
                         .map(why -> new Page(HTTP_UNAVAILABLE, why + "\n"))
-                        .orElse(new Page(HTTP_OK, serverContext.leadership().isActive() ? "active\n" : "standby\n")));
+                        .orElse(new Page(HTTP_OK, "ready\n")));
         serve(http, "/metrics", () -> new Page(HTTP_OK, metrics(serverContext)));
+        serve(http, "/demand", () -> new Page(HTTP_OK, Json.write(demand.get())));
         http.setExecutor(Executors.newCachedThreadPool());
         http.start();
     }
@@ -54,8 +58,6 @@ final class StatusServer {
         return serverContext.totals().prometheus()
                 + gauge("queries_running", serverContext.queries().count(TrackedQuery.State.RUNNING))
                 + gauge("queries_queued", serverContext.queries().count(TrackedQuery.State.QUEUED))
-                + gauge("active", serverContext.leadership().isActive() ? 1 : 0)
-                + gauge("scheduler_stalled", serverContext.scheduler().status().isStalled() ? 1 : 0)
                 + gauge("executors", serverContext.workers().held())
                 + gauge("machines", serverContext.workers().machines())
                 + gauge(

@@ -5,17 +5,17 @@ import static hypercube.gateway.sql.Procedure.optional;
 import static hypercube.gateway.sql.Procedure.required;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.core.report.BatchPlan;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
-import hypercube.gateway.query.PlanDigest;
-import hypercube.gateway.query.QueryAnalyzer;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.spark.Hypercube;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -46,11 +46,26 @@ final class ExplainBatchProcedure {
     }
 
     private static ProcedureResult answer(ProcedureCall call) {
-        var texts = call.textsByName("queries");
-        texts.replaceAll((name, sql) -> Objects.toString(sql, ""));
+        var texts = textsByName(call);
         return call.tracked(
                 "the plan of %,d queries".formatted(texts.size()),
                 run -> run.onOneVersion(() -> new ExplainBatchProcedure(call, run).explain(texts)));
+    }
+
+    private static Map<String, String> textsByName(ProcedureCall call) {
+        var malformed = call.bad("queries", "must be a JSON object from each query's name to its SQL");
+        try {
+            JsonNode given = Json.read(call.text("queries"), JsonNode.class);
+            if (!given.isObject()) {
+                throw malformed;
+            }
+            var texts = new TreeMap<String, String>();
+            given.properties()
+                    .forEach(query -> texts.put(query.getKey(), query.getValue().asText()));
+            return texts;
+        } catch (UncheckedIOException notJson) {
+            throw malformed;
+        }
     }
 
     private ProcedureResult explain(Map<String, String> texts) throws InterruptedException {

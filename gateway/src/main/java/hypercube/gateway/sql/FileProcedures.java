@@ -9,14 +9,16 @@ import static org.apache.spark.sql.types.DataTypes.IntegerType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.gateway.GatewayFiles;
+import hypercube.gateway.result.ResultPublisher;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.fs.Path;
@@ -38,6 +40,16 @@ final class FileProcedures {
                     ANALYST,
                     List.of(required("id", StringType)),
                     FileProcedures::release),
+            new Procedure(
+                    "copy_result",
+                    "Publishes one of the caller's results again in another folder, with the report given.",
+                    ANALYST,
+                    List.of(
+                            required("original", StringType),
+                            required("parts", IntegerType),
+                            required("out", StringType),
+                            required("report", StringType)),
+                    FileProcedures::copyResult),
             new Procedure(
                     "upload",
                     "Adds bytes to a file that is to be loaded.",
@@ -87,6 +99,18 @@ final class FileProcedures {
     private static ProcedureResult release(ProcedureCall call) throws IOException {
         call.serverContext().transferArea().release(call.user().name(), call.text("id"));
         return ProcedureResult.row("id STRING", call.text("id"));
+    }
+
+    private static ProcedureResult copyResult(ProcedureCall call) throws IOException {
+        Path original = call.place("original");
+        Path out = call.place("out");
+        try (var publisher = new ResultPublisher(out)) {
+            publisher.publishCopy(original, (int) call.number("parts", 0, 0, Integer.MAX_VALUE), call.text("report"));
+        }
+        call.serverContext()
+                .audit()
+                .did(call.user().name(), "copy_result", Map.of("original", original.toString(), "out", out.toString()));
+        return ProcedureResult.row("url STRING", out.toString());
     }
 
     private static ProcedureResult upload(ProcedureCall call) throws IOException {

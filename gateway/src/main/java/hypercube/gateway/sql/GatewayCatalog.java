@@ -1,8 +1,8 @@
 package hypercube.gateway.sql;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,7 +17,6 @@ import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 public final class GatewayCatalog extends VersionCatalog implements ProcedureCatalog {
     static final Map<String, Procedure> PROCEDURES = Stream.of(
                     QueryProcedures.ALL,
-                    NightProcedures.ALL,
                     StatusProcedures.ALL,
                     StoreProcedures.ALL,
                     SessionProcedures.ALL,

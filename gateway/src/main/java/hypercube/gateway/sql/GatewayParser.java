@@ -1,9 +1,9 @@
 package hypercube.gateway.sql;
 
-import hypercube.core.error.CodedException;
 import hypercube.gateway.access.StatementGuard;
 import hypercube.gateway.access.User;
 import hypercube.gateway.query.ServerContext;
+import hypercube.store.error.CodedException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.spark.sql.catalyst.FunctionIdentifier;

@@ -1,9 +1,9 @@
 package hypercube.gateway.sql;
 
-import hypercube.core.error.CodedException;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.access.UserRole;
 import hypercube.gateway.query.ServerContext;
+import hypercube.store.error.CodedException;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -55,9 +55,7 @@ record Procedure(String name, String description, UserRole role, List<ProcedureP
         try {
             return body.answer(call);
         } catch (Exception e) {
-            throw e instanceof CodedException coded
-                    ? coded
-                    : CodedFailure.of(e, session.sparkContext()).exception(e);
+            throw e instanceof CodedException coded ? coded : CodedFailure.of(e).exception(e);
         }
     }
 

@@ -1,17 +1,12 @@
 package hypercube.gateway.sql;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
-import hypercube.gateway.Json;
 import hypercube.gateway.access.User;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.QuerySubmission;
 import hypercube.gateway.query.ServerContext;
-import java.io.UncheckedIOException;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.UUID;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -43,23 +38,6 @@ record ProcedureCall(
 
     String text(String name) {
         return need(name, String.class);
-    }
-
-    /** Queries by their names, from a JSON object. A value that is no text gives null. */
-    SortedMap<String, String> textsByName(String name) {
-        var malformed = bad(name, "must be a JSON object from each query's name to its SQL");
-        try {
-            JsonNode given = Json.read(text(name), JsonNode.class);
-            if (!given.isObject()) {
-                throw malformed;
-            }
-            var texts = new TreeMap<String, String>();
-            given.properties()
-                    .forEach(query -> texts.put(query.getKey(), query.getValue().textValue()));
-            return texts;
-        } catch (UncheckedIOException notJson) {
-            throw malformed;
-        }
     }
 
     long number(String name, long fallback, long least, long most) {

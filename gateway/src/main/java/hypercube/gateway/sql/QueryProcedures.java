@@ -9,8 +9,6 @@ import static org.apache.spark.sql.types.DataTypes.StringType;
 
 import hypercube.core.report.QueryEstimate;
 import hypercube.gateway.Json;
-import hypercube.gateway.query.PlanDigest;
-import hypercube.gateway.query.QueryAnalyzer;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.TrackedQuery;
 import hypercube.gateway.result.ColumnNames;
@@ -32,7 +30,6 @@ final class QueryProcedures {
     private static final ProcedureParameter SQL = required("sql", StringType);
     private static final ProcedureParameter ID = optional("id", StringType);
     private static final ProcedureParameter ANNOUNCE = optional("announce", BooleanType);
-    private static final ProcedureParameter OPTIMISTIC = optional("optimistic", BooleanType);
 
     static final List<Procedure> ALL = List.of(
             new Procedure(
@@ -52,25 +49,19 @@ final class QueryProcedures {
                     "explain_analyze",
                     "Runs a query, drops its rows, and sets what happened beside the estimate.",
                     ANALYST,
-                    List.of(SQL, ID, ANNOUNCE, OPTIMISTIC),
+                    List.of(SQL, ID, ANNOUNCE),
                     withQuery(QueryProcedures::explainAnalyze)),
             new Procedure(
                     "show",
                     "Runs a query and gives its first rows.",
                     ANALYST,
-                    List.of(SQL, optional("max_rows", IntegerType), ID, ANNOUNCE, OPTIMISTIC),
+                    List.of(SQL, optional("max_rows", IntegerType), ID, ANNOUNCE),
                     withQuery(QueryProcedures::show)),
             new Procedure(
                     "run",
                     "Runs a query, and publishes its result as Parquet or hands it to the client.",
                     ANALYST,
-                    List.of(
-                            SQL,
-                            optional("out", StringType),
-                            ID,
-                            optional("analyst", StringType),
-                            ANNOUNCE,
-                            OPTIMISTIC),
+                    List.of(SQL, optional("out", StringType), ID, optional("analyst", StringType), ANNOUNCE),
                     withQuery(
                             (call, run, query) -> call.find("out", String.class).isPresent()
                                     ? publish(call, run, query)
@@ -89,7 +80,6 @@ final class QueryProcedures {
                 run -> run.onOneVersion(() -> {
                     Dataset<Row> query = QueryAnalyzer.analyse(call.session(), call.text("sql"));
                     run.query().note("columns", List.of(query.columns()));
-                    call.find("optimistic", Boolean.class).ifPresent(run::setOptimistic);
                     return body.answer(call, run, query);
                 }));
     }
@@ -97,6 +87,7 @@ final class QueryProcedures {
     private static ProcedureResult check(ProcedureCall call) throws Exception {
         Dataset<Row> query = QueryAnalyzer.analyse(call.session(), call.text("sql"));
         if (call.flag("expect")) {
+            call.serverContext().workers().expect();
             QueryLifecycle.onlyPlanning(call.session().sparkContext(), () -> Hypercube.expect(query));
         }
         return ProcedureResult.row(

@@ -6,14 +6,14 @@ import static hypercube.gateway.sql.Procedure.required;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.core.report.QueryEstimate;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.query.TrackedQuery;
 import hypercube.spark.Hypercube;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -12,8 +12,6 @@ import static org.apache.spark.sql.types.DataTypes.createArrayType;
 import static org.apache.spark.sql.types.DataTypes.createMapType;
 
 import com.google.common.collect.Maps;
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.store.ExpiryResult;
 import hypercube.store.LoadSpec;
 import hypercube.store.ReferenceDataGenerator;
@@ -21,6 +19,8 @@ import hypercube.store.RetentionPolicy;
 import hypercube.store.Store;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.catalog.VersionScope;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import hypercube.store.version.LoadVersion;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -56,8 +56,10 @@ public final class Watchdog {
         var probes =
                 new HashMap<>(Hypercube.liveness(spark, () -> master.hasJobs() || everyQueryIsHeldBack(serverContext))
                         .probes());
-        probes.put(
-                "the gateway's list of queries", () -> serverContext.queries().live());
+        probes.put("the gateway's admission", () -> {
+            serverContext.admission().running();
+            serverContext.queries().live();
+        });
         return probes;
     }
 

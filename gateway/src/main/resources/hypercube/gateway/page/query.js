@@ -1,7 +1,7 @@
 // One query: for each block of joins, its graph and grid, where the time went, and the load on the workers.
 
 const PHASE_COLOURS = ["#b5d0ee", "#9aa5b3", "#7aa9dc", "#2f6fb7"];
-const PHASES = ["survey", "plan", "turn", "map", "estimate", "join"];
+const PHASES = ["survey", "plan", "turn", "map", "join"];
 
 function queryCard(query) {
   const report = query.report ?? {};

@@ -1,7 +1,5 @@
 package hypercube.gateway.sql;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.fuzzing.FuzzCampaign;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.GatewaySetting;
@@ -9,10 +7,10 @@ import hypercube.gateway.access.FunctionGuard;
 import hypercube.gateway.access.User;
 import hypercube.gateway.access.UserRegistry;
 import hypercube.gateway.access.UserRole;
-import hypercube.gateway.leadership.Leadership;
-import hypercube.gateway.night.NightHost;
-import hypercube.gateway.night.NightRegistry;
+import hypercube.gateway.query.AvailableExecutors;
 import hypercube.gateway.query.ServerContext;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -35,7 +33,7 @@ public class StatementFuzzTest {
     private static final User ANN = new User("ann", UserRole.ANALYST, 1, 1);
     private static final Pattern OURS = Pattern.compile("(?is)\\s*(CALL|EXPLAIN\\s+ANALYZE)\\s.*|SELECT.*rings\\(.*");
     private static final Pattern FOR_OPERATORS = Pattern.compile("(?s)CALL (upload|load|expire|\\w+_user)\\(.*");
-    private static final Pattern WAITS = Pattern.compile("(?is).*(status|_night).*[1-9].*");
+    private static final Pattern WAITS = Pattern.compile("(?is).*status.*[1-9].*");
 
     private static SparkSession session;
 
@@ -68,8 +66,7 @@ public class StatementFuzzTest {
         session = SparkSession.builder().config(DriverSettings.addTo(conf)).create();
         var users = new UserRegistry(ServerContext.folder(conf, "users"), "unused");
         users.add(ANN);
-        ServerContext.open(session.sparkContext(), Leadership.sole(), Optional.of(users));
-        NightRegistry.open(new NightHost(ServerContext.current(), session.newSession(), "fuzzed", Optional.empty()));
+        ServerContext.open(session.sparkContext(), new AvailableExecutors.Local(1), Optional.of(users));
         session.conf().set(ServerContext.CALLER, "admin");
         session.sql("CREATE TEMPORARY VIEW edges AS SELECT id AS src, id AS dst FROM range(3)");
     }

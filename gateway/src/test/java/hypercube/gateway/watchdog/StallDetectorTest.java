@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
-import hypercube.core.schedule.RoundDemand;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.internals.SparkMasterClient;
 import hypercube.gateway.query.QueryLifecycle;
@@ -14,18 +13,11 @@ import hypercube.gateway.query.QuerySubmission;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.query.TrackedQuery;
 import hypercube.spark.QueryStatsRegistry;
-import hypercube.spark.driver.DriverRuntime;
-import hypercube.spark.driver.RequestHandler;
-import hypercube.spark.executor.DriverRequest;
-import hypercube.spark.executor.ExecutorRuntime;
-import java.lang.ref.Reference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.AbstractMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -161,42 +153,16 @@ class StallDetectorTest {
     }
 
     @Test
-    void theSchedulersThreadBlocks() throws Exception {
-        var blocking = new AbstractMap<String, Long>() {
-            @Override
-            public Set<Entry<String, Long>> entrySet() {
-                block();
-                return Set.of();
-            }
-        };
-        try (var round = ServerContext.current().scheduler().openRound("blocking")) {
-            round.request(new RoundDemand(1, 0, 1, 0, blocking, true));
-            assertStall("the engine's scheduler");
-        }
+    void theAdmissionsLockIsHeld() throws Exception {
+        clients.execute(() -> blockHolding(ServerContext.current().admission()));
+        assertStall("the gateway's admission");
     }
 
     @Test
-    void theLockOfTheListOfQueriesIsHeld() throws Exception {
-        clients.execute(() -> blockHolding(ServerContext.current().queries()));
-        assertStall("the gateway's list of queries");
-    }
-
-    @Test
-    void everyThreadOfTheEnginesEndpointBlocks() throws Exception {
-        int threads = Math.min(4, Runtime.getRuntime().availableProcessors());
-        var taken = new CountDownLatch(threads);
-        RequestHandler handler = request -> {
-            taken.countDown();
-            block();
-            return true;
-        };
-        DriverRuntime.of(spark).open(-1, handler);
-        for (int thread = 0; thread < threads; thread++) {
-            clients.execute(() -> ExecutorRuntime.here().ask(-1, DriverRequest.Descriptor$.MODULE$));
-        }
-        taken.await();
+    void theLockThatTheEnginesEndpointNeedsIsHeld() throws Exception {
+        clients.execute(() ->
+                blockHolding(hypercube.spark.driver.DriverRuntime.of(spark).traffic()));
         assertStall("the engine's endpoint");
-        Reference.reachabilityFence(handler);
     }
 
     @Test

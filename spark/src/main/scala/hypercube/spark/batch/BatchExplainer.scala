@@ -37,7 +37,7 @@ private[spark] final class BatchExplainer(
     val explained = groups.map(names => explain(names.head, optimised(names.head), preview.toOption))
     val covered = explained.flatMap(query => query.blocks.flatMap(_.cover).distinct.map(_ -> query.plan.name))
     val covers = covered.groupMap(_._1)(_._2)
-    val cores = DriverRuntime.of(session.sparkContext).sparkScheduler.slots.max(1)
+    val cores = DriverRuntime.of(session.sparkContext).scheduler.slots.max(1)
     val seconds = BatchCostModel.seconds(
       preview.fold(_ => 0.0, _.buildingCost),
       explained.map(_.cost).sum + preview.toSeq.flatMap(layout => covers.keys.toSeq.map(layout.costOf)).sum,

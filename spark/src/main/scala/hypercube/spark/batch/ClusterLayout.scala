@@ -8,7 +8,6 @@ import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
-import hypercube.core.cache.AccountedCache
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.DriverRuntime
 import hypercube.spark.recognise.PlanEquivalence
@@ -21,12 +20,10 @@ import org.slf4j.LoggerFactory
  * A layout as the driver keeps it: a definition, and whichever generation of it the executors hold now. One that is lost
  * is built again when a query asks for it. Each generation has the same rows in the same shards.
  */
-private final class ClusterLayout(runtime: DriverRuntime, val definition: LayoutDefinition, layouts: LayoutCache)
-    extends AccountedCache.Item {
-  val cache: AccountedCache = layouts.cache
-
+private final class ClusterLayout(runtime: DriverRuntime, val definition: LayoutDefinition) {
   private var current: Option[CompletableFuture[LayoutGeneration]] = None
-  @volatile private var precedesUntil = Deadline.now
+  private var users = 0
+  private var isRetired = false
   @volatile private var restsUntil = Deadline.now
 
   /** Executors that could not reach each other, and until when they are left out. */
@@ -39,8 +36,10 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   /** None unless it is built and whole. */
   def ready: Option[LayoutGeneration] = synchronized(current).flatMap(built).filterNot(_.isLost)
 
-  /** Whether a query that can do without it may wait for it. For a while after it has failed or been evicted, none does. */
+  /** Whether a query that can do without it may wait for it. For a while after it has failed or retired, none does. */
   def isWorthAwaiting: Boolean = restsUntil.isOverdue()
+
+  def isInUse: Boolean = synchronized(users > 0)
 
   /** Starts to build it if need be. It fails only after several tries. */
   def generation(): CompletableFuture[LayoutGeneration] = synchronized {
@@ -50,28 +49,20 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
     current.get.copy()
   }
 
-  /** Keeps it from being evicted until the result is closed. */
-  def lease(): AccountedCache.Lease = {
-    val lease = cache.lease(this)
-    cache.charge(this, layouts.chargeFor(definition))
-    lease
+  /** Keeps it from being dropped, even if it is retired, until the result is closed. */
+  def use(): AutoCloseable = {
+    synchronized(users += 1)
+    () => change(users -= 1)
   }
 
-  /** Gives it precedence for a while, which outlasts the pauses between a batch's queries. */
-  def claimPrecedence(): Unit = precedesUntil = ClusterLayout.Rest.fromNow
+  /** Frees its memory once nobody uses it. */
+  def retire(): Unit = change {
+    isRetired = true
+    restsUntil = ClusterLayout.Rest.fromNow
+  }
 
-  def hasPrecedence: Boolean = precedesUntil.hasTimeLeft()
-
-  /** The layout that a batch asked for last is not evicted for the sake of older ones, or of its own temporary tables. */
-  override def rank: Int = if (hasPrecedence) 2 else if (layouts.isLatest(this)) 1 else 0
-
-  override def evicted(): Unit = synchronized {
-    if (cache.holds(this)) Nil
-    else {
-      restsUntil = ClusterLayout.Rest.fromNow
-      current.tapEach(_ => current = None)
-    }
-  }.foreach(_.thenAccept(_.lose("The layout has made room for another")))
+  /** Lets it stay in memory between queries again. */
+  def reinstate(): Unit = synchronized { isRetired = false }
 
   /** Equal for filters that pass the same rows, as long as they are in use. */
   def predicateId(table: Int, condition: Expression, settings: SessionSettings): Long = predicateIds.synchronized {
@@ -84,6 +75,11 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   /** Counted once for the layout, by the first query that asks. */
   def mostPartners(session: SparkSession, probe: TableProbe): Int =
     partners.getOrElseUpdate(probe, KeyStatistics.mostPartners(session, probe))
+
+  private def change(update: => Unit): Unit = synchronized {
+    update
+    current.filter(_ => isRetired && users == 0).tapEach(_ => current = None)
+  }.foreach(_.thenAccept(_.lose("The layout has made room for another")))
 
   private def built(building: CompletableFuture[LayoutGeneration]): Option[LayoutGeneration] =
     Option.when(building.isDone && !building.isCompletedExceptionally)(building.join())
@@ -102,13 +98,12 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
 
   private def buildOnce(): LayoutGeneration = {
     val all = runtime.greetExecutors().keys.toSeq.sorted
-    val sound =
-      all.filterNot(executor => cutOff.get(executor).exists(_.hasTimeLeft()) || runtime.membership.isSlow(executor))
+    val sound = all.filterNot(executor => cutOff.get(executor).exists(_.hasTimeLeft()) || runtime.isSlow(executor))
     // A single member has no link that could fail.
     val executors = (if (sound.nonEmpty) sound else all.take(1)).take(definition.spec.shards)
     if (executors.isEmpty) throw new LayoutLostException("There is no executor")
     val generation =
-      new LayoutGeneration(runtime, this, executors, _.foreach(cutOff(_) = ClusterLayout.Rest.fromNow))
+      new LayoutGeneration(runtime, definition, executors, _.foreach(cutOff(_) = ClusterLayout.Rest.fromNow))
     generation.build()
     generation
   }

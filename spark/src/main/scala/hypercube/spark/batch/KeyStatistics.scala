@@ -22,8 +22,7 @@ private object KeyStatistics {
   /** Those that have so many values in the table's first rows that shards by them would be even. */
   def withManyValues(session: SparkSession, table: TableSnapshot, keys: Seq[TableKey]): Seq[TableKey] = for {
     first <- words(session, table, keys).take(1).toSeq
-    (key, own) <- keys.zip(first)
-    many = ManyValues.min(own.length / 16) if own.iterator.distinct.take(many).size == many
+    (key, own) <- keys.zip(first) if own.distinct.length >= ManyValues.min(own.length / 16)
   } yield key
 
   def canCount(probe: TableProbe): Boolean = !probe.table.isComputed && probe.table.rows <= MostCountedRows

@@ -3,16 +3,10 @@ package hypercube.spark.batch
 import java.util.WeakHashMap
 import java.util.concurrent.locks.ReentrantLock
 
-import scala.jdk.CollectionConverters._
-import scala.util.Using
-
-import hypercube.core.cache.AccountedCache
-import hypercube.core.reduce.SemiJoinReducer
 import hypercube.spark.driver.{DriverRuntime, HypercubeConf}
-import hypercube.spark.executor.{ExecutorCommand, ExecutorRuntime}
+import hypercube.spark.executor.ExecutorRuntime
 import hypercube.spark.recognise.TableSnapshot
 import hypercube.spark.recognise.scans.ScanGraph
-import hypercube.spark.scope.QueryScopes
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.classic.SparkSession
 
@@ -42,38 +36,17 @@ private final case class ClusterSize(executors: Int, cores: Int, executorBytes: 
   def workingBytes: Long = heapBytes / 2
 }
 
-/**
- * A driver's layouts, and the batches that want them.
- *
- * Layouts, covers and temporary tables are of use only while every member holds its part. So the driver keeps their one
- * account for the whole cluster, and no executor evicts any of them by itself.
- */
+/** A driver's layouts, and the batches that want them. */
 private final class LayoutCache private (private val runtime: DriverRuntime) {
   private val batches = new WeakHashMap[SparkSession, Batch]
   private val designing = new ReentrantLock
-  @volatile private var latest: Option[ClusterLayout] = None
+  @volatile private var layouts = List.empty[ClusterLayout]
   @volatile private var capacity = ClusterSize(1, 1, 0, 0)
-
-  val cache = new AccountedCache(0)
 
   def batchOf(session: SparkSession): Option[Batch] = batches.synchronized(Option(batches.get(session)))
 
-  /**
-   * While a batch is being checked, the executors have nothing to do. So they warm up, and its tables are sampled. No layout
-   * is built yet, since that must give its estimate before its rows move.
-   */
   def expect(session: SparkSession, join: ScanGraph): Unit =
-    batches.synchronized(batches.computeIfAbsent(session, _ => new Batch)).expect(join) { (joins, sampler) =>
-      ChildThreads.start {
-        runtime.greetExecutors()
-        runtime.tellAll(ExecutorCommand.WarmUp)
-      }
-      QueryScopes.of(runtime.context).outside {
-        ChildThreads.map(LayoutDesigner.copies(session, sampler, joins))(sampler.sampled(session, _))
-      }
-    }
-
-  def endBatch(session: SparkSession): Unit = batches.synchronized(batches.remove(session))
+    batches.synchronized(batches.computeIfAbsent(session, _ => new Batch)).expect(join)
 
   /** Of those that are built, the one that has most of these tables. */
   def readyFor(tables: Set[TableSnapshot]): Option[ClusterLayout] = {
@@ -84,63 +57,49 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
   def isEmpty: Boolean = layouts.isEmpty
 
   /** One that serves these joins, though it may have yet to be built; or why there can be none. */
-  def layoutFor(
-      session: SparkSession,
-      sampler: TableSampler,
-      joins: Seq[ScanGraph],
-      conf: HypercubeConf): Either[String, ClusterLayout] = {
+  def layoutFor(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf): Either[String, ClusterLayout] = {
     designing.lockInterruptibly()
     try {
       val cluster = clusterSize
       capacity = cluster
-      cache.resize(cluster.heapBytes + SemiJoinReducer.coverBytes(cluster.workingBytes))
-      val layout = findOrDesign(session, sampler, joins, cluster, conf)
-      layout.foreach(admit(_, conf))
+      val layout = findOrDesign(session, joins, cluster, conf)
+      layout.foreach(keep)
       layout
     } finally designing.unlock()
   }
 
   /** What [[layoutFor]] would give now. It gets no place in memory, and takes none from another. */
   def preview(session: SparkSession, joins: Seq[ScanGraph], conf: HypercubeConf): Either[String, ClusterLayout] =
-    findOrDesign(session, new TableSampler, joins, clusterSize, conf)
+    findOrDesign(session, joins, clusterSize, conf)
 
   /**
-   * Whether the layout has a place. It has none if other batches' running queries hold too much, since no layout is taken
-   * from under a query. A batch that has precedence counts only those that have it too.
+   * Whether the layout has a place. Those that were wanted longest ago make room for it on the heap, but none that a
+   * query is using, so that one batch cannot take the layout from under another.
    */
-  def admit(wanted: ClusterLayout, conf: HypercubeConf): Boolean = synchronized {
-    val rivals = layouts.filter(other => cache.isLeased(other) && (other.hasPrecedence || !conf.hasPrecedence))
-    val fits = rivals.size < LayoutCache.MostLayoutsInUse &&
-      (wanted +: rivals).map(_.definition.bytes).sum <= capacity.layoutBytes
-    Option.when(cache.holds(wanted) || rivals.isEmpty || fits) {
-      if (conf.hasPrecedence) wanted.claimPrecedence()
-      latest = Some(wanted)
-      cache.lease(wanted)
+  def keep(wanted: ClusterLayout): Boolean = synchronized {
+    val (used, idle) = layouts.filter(_ ne wanted).partition(_.isInUse)
+    val all = wanted :: used ::: idle
+    def within(bytes: Long) = all.map(_.definition.bytes).scanLeft(0L)(_ + _).tail.count(_ <= bytes)
+    val fitting = within(capacity.heapBytes).max(within(capacity.layoutBytes).min(1 + used.size))
+    val (kept, dropped) = all.splitAt(fitting.min(LayoutCache.MostLayouts).max(1))
+    val hasRoom = kept.size > used.size
+    if (hasRoom) {
+      layouts = kept
+      wanted.reinstate()
+      dropped.foreach(_.retire())
     }
-  }.map(Using.resource(_)(_ => cache.charge(wanted, chargeFor(wanted.definition)))).isDefined
+    layouts.contains(wanted)
+  }
 
-  def isLatest(layout: ClusterLayout): Boolean = latest.contains(layout)
-
-  /** What the heaps cannot hold is in files. A small layout is charged for the memory that its reductions work in. */
-  def chargeFor(layout: LayoutDefinition): Long = layout.bytes.max(capacity.workingBytes).min(capacity.heapBytes)
-
-  private def layouts: Seq[ClusterLayout] = cache.items.asScala.toSeq.collect { case layout: ClusterLayout => layout }
-
-  private def findOrDesign(
-      session: SparkSession,
-      sampler: TableSampler,
-      joins: Seq[ScanGraph],
-      cluster: ClusterSize,
-      conf: HypercubeConf) = {
-    val wanted = LayoutDesigner.copies(session, sampler, joins)
+  private def findOrDesign(session: SparkSession, joins: Seq[ScanGraph], cluster: ClusterSize, conf: HypercubeConf) = {
+    val wanted = LayoutDesigner.copies(session, joins)
     val known = layouts.filter(_.isWorthAwaiting).find { layout =>
       wanted.forall(copies => layout.definition.wanted.exists(_.serves(copies))) &&
       conf.shards.forall(_ == layout.definition.spec.shards)
     }
     known.toRight(()).left.flatMap { _ =>
       if (wanted.isEmpty) Left("no two tables of the batch are joined on plain columns")
-      else
-        LayoutDesigner.define(session, sampler, joins, wanted, cluster, conf).map(new ClusterLayout(runtime, _, this))
+      else LayoutDesigner.define(session, joins, wanted, cluster, conf).map(new ClusterLayout(runtime, _))
     }
   }
 
@@ -149,7 +108,7 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
     val executors = memory.size.max(1)
     ClusterSize(
       executors,
-      runtime.sparkScheduler.slots.max(executors),
+      runtime.scheduler.slots.max(executors),
       memory.values.minOption.getOrElse(1L << 30),
       runtime.freeScratchBytes)
   }
@@ -157,8 +116,8 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
 
 private object LayoutCache {
 
-  /** Each has working memory of its own. Two nights may overlap, each on its own version. */
-  private val MostLayoutsInUse = 2
+  /** Two nights may overlap, each on its own version. */
+  private val MostLayouts = 2
 
   private var current: Option[LayoutCache] = None
 

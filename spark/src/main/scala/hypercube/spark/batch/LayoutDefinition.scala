@@ -43,9 +43,6 @@ private final case class LaidOutTable(copies: TableCopies, scan: RDD[ColumnarRow
     sample.packedBytes(rows, copy, key.columns.flatMap(column => copies.columnOf(column._1)).toArray)
   }.sum
 
-  /** It is meant to err on the low side. */
-  def rowsPerKey(copy: Int): Double = sample.rowsPerKey(rows, copy)
-
   /** Without the copy that is least used, which is the last. None if that is the only one. */
   def withOneCopyLess: Option[LaidOutTable] =
     Option.when(copies.keys.size > 1)(copy(copies = copies.copy(keys = copies.keys.init)))
@@ -71,7 +68,7 @@ private final case class LayoutDefinition(
   def movedRows: Long = tables.map(table => table.rows * table.copies.keys.size).sum
 
   /** A forecast of the memory and scratch space that it takes. */
-  lazy val bytes: Long = tables.map(_.bytes).sum
+  def bytes: Long = tables.map(_.bytes).sum
 
   def estimate: LayoutEstimate = new LayoutEstimate(movedRows, bytes)
 

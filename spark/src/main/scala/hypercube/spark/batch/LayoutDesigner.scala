@@ -2,12 +2,14 @@ package hypercube.spark.batch
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.layout.LayoutSpec
-import hypercube.spark.codegen.{SessionSettings, WordTypes}
-import hypercube.spark.driver.HypercubeConf
+import hypercube.core.layout.{LayoutSpec, TableSample}
+import hypercube.core.tile.ColumnarRows
+import hypercube.spark.codegen.{KeyWords, SessionSettings, WordTypes}
+import hypercube.spark.driver.{HypercubeConf, InputScans}
 import hypercube.spark.recognise.scans.{Hop, ScanGraph, TableHop}
 import hypercube.spark.recognise.{TableKey, TableRead, TableSnapshot}
-import org.apache.spark.sql.catalyst.expressions.BoundReference
+import org.apache.spark.TaskContext
+import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
 import org.apache.spark.sql.classic.SparkSession
 
 /** Chooses a layout from what a batch joins on: which copies of which tables, with which columns, in how many shards. */
@@ -18,6 +20,8 @@ private object LayoutDesigner {
 
   /** A copy costs about as much as a dozen reductions, so beyond the first a key must be in this part of the joins. */
   private val WorthACopy = 0.005
+
+  private val SampledSplits = 4
 
   /** A shard's bitmap then fits a core's cache. */
   private val LargestShardRows = 1500000L
@@ -34,9 +38,9 @@ private object LayoutDesigner {
   /** Grouping in place saves about as much as a copy costs, so it takes a few such queries to pay for one. */
   private val GroupingsWorthACopy = 3
 
-  def copies(session: SparkSession, sampler: TableSampler, queries: Seq[ScanGraph]): Seq[TableCopies] = {
-    val joined = withManyValues(session, sampler, queries.flatMap(keysOf).filterNot(_.table.isComputed))
-    val wanted = joined ++ groupKeys(session, sampler, queries, joined)
+  def copies(session: SparkSession, queries: Seq[ScanGraph]): Seq[TableCopies] = {
+    val joined = withManyValues(session, queries.flatMap(keysOf).filterNot(_.table.isComputed))
+    val wanted = joined ++ groupKeys(session, queries, joined)
     val reads = queries.flatMap(_.atoms.map(_.read)).groupBy(_.table)
     val measures = queries.flatMap(measuresOf).groupMap(_._1)(_._2)
     wanted.groupBy(_.table).toSeq.sortBy { case (table, _) => (-table.rows, table.id) }.map { case (table, uses) =>
@@ -76,12 +80,11 @@ private object LayoutDesigner {
    */
   def define(
       session: SparkSession,
-      sampler: TableSampler,
       queries: Seq[ScanGraph],
       wanted: Seq[TableCopies],
       cluster: ClusterSize,
       conf: HypercubeConf): Either[String, LayoutDefinition] = {
-    val sampled = ChildThreads.map(wanted)(sampler.sampled(session, _))
+    val sampled = wanted.map(sample(session, _))
     val spare = cluster.layoutBytesUnder(conf)
     lazy val uses = queries.flatMap(keysOf).groupMapReduce(use => use.table -> use.key)(_ => 1)(_ + _)
     val tables = Iterator.iterate(sampled)(withoutLeastUsedCopy(_, uses)).find(_.map(_.bytes).sum <= spare).get
@@ -97,6 +100,16 @@ private object LayoutDesigner {
     )
   }
 
+  private def sample(session: SparkSession, copies: TableCopies): LaidOutTable = {
+    val scan = InputScans.rows(session, copies.table.relation.get, copies.columns.map(copies.table.columns), None)
+    val splits = (0 until SampledSplits).map(_ * scan.getNumPartitions / SampledSplits).distinct
+    val samples = session.sparkContext.runJob(
+      scan,
+      sampler(copies.keys.map(_.word(copies.columnOf(_).get))),
+      splits.filter(_ < scan.getNumPartitions))
+    LaidOutTable(copies, scan, samples.flatten.foldLeft(TableSample.none(copies.columns.size))(_.and(_)))
+  }
+
   /** It drops the one that frees most bytes for each query that joins on its key. */
   private def withoutLeastUsedCopy(tables: Seq[LaidOutTable], uses: Map[(TableSnapshot, TableKey), Int]) = {
     val loser = tables.maxBy { table =>
@@ -109,19 +122,18 @@ private object LayoutDesigner {
   private final case class KeyUse(table: TableSnapshot, key: TableKey, meetsComputed: Boolean)
 
   /** A key with few values, such as a currency, would crowd a few shards and thin nothing. */
-  private def withManyValues(session: SparkSession, sampler: TableSampler, uses: Seq[KeyUse]): Seq[KeyUse] = {
-    val large = uses.filter(_.table.rows > SmallTableRows).groupMap(_.table)(_.key).toSeq
-    val even = ChildThreads
-      .map(large) { case (table, keys) => table -> sampler.withManyValues(session, table, keys.distinct) }
-      .toMap
-    uses.filter(use => even.get(use.table).forall(_.contains(use.key)))
+  private def withManyValues(session: SparkSession, uses: Seq[KeyUse]): Seq[KeyUse] = {
+    val even = uses.groupMap(_.table)(_.key).transform { (table, keys) =>
+      if (table.rows <= SmallTableRows) keys.distinct else KeyStatistics.withManyValues(session, table, keys.distinct)
+    }
+    uses.filter(use => even(use.table).contains(use.key))
   }
 
   private def chosenKeys(uses: Seq[KeyUse], queries: Int): Seq[TableKey] = {
     val keys = uses.map(_.key)
-    // Where some of its columns are a key already, a composite key needs no copy of its own.
+    // Where one of its columns is a key already, a composite key needs no copy of its own.
     val ranked = mostFrequent(keys).filterNot { case (key, _) =>
-      keys.exists(part => part.columns.size < key.columns.size && part.columns.forall(key.columns.contains))
+      key.columns.size > 1 && key.columns.exists(column => keys.contains(TableKey(Seq(column))))
     }
     (ranked.take(1) ++ ranked.drop(1).filter(_._2 >= WorthACopy * queries)).map(_._1).take(LayoutSpec.MOST_COPIES)
   }
@@ -152,11 +164,7 @@ private object LayoutDesigner {
    * The keys of the groupings that no join's key serves, once for each query. A key with few values would crowd a few
    * shards, and its groups are cheaply merged by Spark.
    */
-  private def groupKeys(
-      session: SparkSession,
-      sampler: TableSampler,
-      queries: Seq[ScanGraph],
-      joined: Seq[KeyUse]): Seq[KeyUse] = {
+  private def groupKeys(session: SparkSession, queries: Seq[ScanGraph], joined: Seq[KeyUse]): Seq[KeyUse] = {
     val offered = joined.distinct.groupMap(_.table)(_.key)
     val uses = queries.flatMap(
       _.atoms
@@ -169,7 +177,7 @@ private object LayoutDesigner {
         .distinct)
     val worthIt = mostFrequent(uses).collect {
       case (use, count)
-          if count >= GroupingsWorthACopy && sampler.withManyValues(session, use.table, Seq(use.key)).nonEmpty =>
+          if count >= GroupingsWorthACopy && KeyStatistics.withManyValues(session, use.table, Seq(use.key)).nonEmpty =>
         use
     }
     uses.filter(worthIt.contains)
@@ -192,6 +200,9 @@ private object LayoutDesigner {
 
   private def mostFrequent[T](items: Seq[T]): Seq[(T, Int)] =
     items.groupMapReduce(identity)(_ => 1)(_ + _).toSeq.sortBy { case (item, count) => (-count, item.toString) }
+
+  private def sampler(keys: Seq[Expression]): (TaskContext, Iterator[ColumnarRows]) => Option[TableSample] =
+    (_, chunks) => chunks.nextOption().map(rows => TableSample.of(rows, keys.map(KeyWords.of(_, rows)).asJava))
 
   /** Every executor gets as many, unless the table is so small that some had better get none. */
   private def shardsFor(table: LaidOutTable, cluster: ClusterSize): Int = {

@@ -1,6 +1,6 @@
 package hypercube.spark.batch
 
-import java.util.concurrent.{CompletableFuture, ConcurrentHashMap}
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, TimeUnit}
 import java.util.concurrent.atomic.{AtomicBoolean, AtomicLong, AtomicReference}
 
 import scala.collection.mutable
@@ -9,9 +9,8 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.{Failure, Success}
 
-import hypercube.core.exchange.Urgency
 import hypercube.core.layout.{LocalLayout, ShardAssignment}
-import hypercube.core.reduce.{ReductionPlan, ReductionResult}
+import hypercube.core.reduce.{ReductionPlan, ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
 import hypercube.spark.driver.{DriverRuntime, QueryListener, RequestHandler}
 import hypercube.spark.executor._
@@ -29,20 +28,18 @@ private final class LayoutLostException(reason: String) extends RuntimeException
  */
 private final class LayoutGeneration(
     runtime: DriverRuntime,
-    layout: ClusterLayout,
+    definition: LayoutDefinition,
     val executors: Seq[String],
     onCutOff: Seq[String] => Unit)
     extends RequestHandler {
-  private val definition = layout.definition
-  val id: Int = runtime.sparkScheduler.newShuffleId()
+  val id: Int = runtime.scheduler.newShuffleId()
   val assignment = new ShardAssignment(definition.spec.shards, executors.size)
 
-  val covers = new ReducedCovers(this, layout)
-  private val coversPart = runtime.sparkScheduler.newShuffleId()
+  val covers = new CoverCache(this, SemiJoinReducer.coverBytes(definition.workingBytes))
 
-  private val loss = new CompletableFuture[LayoutLostException]
+  private val loss = new AtomicReference[LayoutLostException]
   private val unanswered = ConcurrentHashMap.newKeySet[CompletableFuture[_]]
-  private val accounted = mutable.Set(id, coversPart)
+  private val accounted = mutable.Set(id)
   private val reductions = new AtomicLong
   private val unreportedCost = new AtomicReference[Option[LayoutCost]](None)
 
@@ -59,15 +56,13 @@ private final class LayoutGeneration(
   /** By table, once it is built. */
   def tables: Seq[LocalLayout.TableSummary] = summaries
 
-  def isLost: Boolean = loss.isDone
+  def isLost: Boolean = loss.get != null
 
   /** Returns when every member has built its shards. */
   def build(): Unit = try {
     val start = System.nanoTime
     runtime.open(id, this)
-    val watch = runtime.membership.onLoss(executors.toSet)(executor => lose(s"Executor $executor was lost"))
-    loss.thenRun(() => watch.close())
-    account(id, forecastHeapBytes)
+    watchExecutors()
     addresses = askAll[PeerAddress](_ => LayoutCommand.Listen)
     askAll[Unit](member => LayoutCommand.Open(member, addresses, definition.heapBytes))
     val scans = definition.tables.map(table => scansOf(table.copies, table.scan))
@@ -77,14 +72,14 @@ private final class LayoutGeneration(
     val described = definition.tables.indices.map(table => describe(definition.tables(table).copies, built, table))
     summaries = described.map(_._1)
     sampled = described.map(_._2)
-    account(id, built.map(_.heapBytes))
+    account(id, built)
     val seconds = (System.nanoTime - start) / 1e9
     unreportedCost.set(
       Some(LayoutCost(definition.movedRows, built.map(_.networkBytes).sum, built.map(_.bytes).sum, seconds)))
   } catch {
     case failure: Exception =>
       lose(Option(failure.getCause).getOrElse(failure).getMessage)
-      throw loss.join()
+      throw loss.get
   }
 
   /** Only the first caller gets it. */
@@ -92,7 +87,7 @@ private final class LayoutGeneration(
 
   /** Lays out one more table, until it is dropped. A failure drops it. Gives its number, and what it is to come. */
   def add(copies: TableCopies, rows: RDD[ColumnarRows]): (Int, CompletableFuture[AddedTable]) = {
-    val table = runtime.sparkScheduler.newShuffleId()
+    val table = runtime.scheduler.newShuffleId()
     accounted.synchronized(accounted += table)
     val replies = scansOf(copies, rows).zipWithIndex.map { case (scan, member) =>
       ask[BuiltLayout](member, LayoutCommand.AddTable(table, copies.spec, scan))
@@ -100,13 +95,12 @@ private final class LayoutGeneration(
     val outcome = CompletableFuture.allOf(replies: _*).thenApply[AddedTable] { _ =>
       val built = replies.map(_.join())
       val (summary, sample) = describe(copies, built, 0)
-      account(table, built.map(_.heapBytes))
+      account(table, built)
       AddedTable(
         table,
         summary,
         sample,
         built.map(_.bytes).sum,
-        built.map(_.heapBytes).sum,
         summary.rows * copies.keys.size,
         built.map(_.networkBytes).sum)
     }
@@ -125,30 +119,24 @@ private final class LayoutGeneration(
    *
    * @param addedTables those that the plan numbers on from the layout's own
    */
-  def reduce(
-      plan: ReductionPlan,
-      addedTables: Seq[Int],
-      urgency: Urgency): (Long, CompletableFuture[ReductionResult]) = {
+  def reduce(plan: ReductionPlan, addedTables: Seq[Int] = Nil): (Long, CompletableFuture[ReductionResult]) = {
     val reduction = reductions.incrementAndGet()
-    reduction -> ask[ReductionResult](leaderOf(reduction), LayoutCommand.Reduce(reduction, plan, addedTables, urgency))
+    reduction -> ask[ReductionResult](leaderOf(reduction), LayoutCommand.Reduce(reduction, plan, addedTables))
   }
-
-  def accountCovers(bytes: Long): Unit = account(coversPart, executors.map(_ => bytes / executors.size))
 
   def release(reduction: Long): Unit =
     if (!isLost) ask[Unit](leaderOf(reduction), LayoutCommand.Release(reduction, "The query has ended"))
 
-  def lose(reason: String): Unit = if (loss.complete(new LayoutLostException(reason))) {
+  def lose(reason: String): Unit = if (loss.compareAndSet(null, new LayoutLostException(reason))) {
     accounted.synchronized(accounted.toSeq).foreach(forget)
-    covers.forget()
     if (!runtime.context.isStopped)
       executors.foreach(runtime.ask(_, ExecutorCommand.ForLayout(id, LayoutCommand.Close)))
-    unanswered.forEach(_.completeExceptionally(loss.join()))
+    unanswered.forEach(_.completeExceptionally(loss.get))
   }
 
   /** As [[lose]], where the executors themselves seem alive. */
   def cutOff(reason: String, suspects: Seq[String]): Unit = if (!isLost) {
-    if (suspects.forall(runtime.membership.executors)) onCutOff(suspects)
+    if (suspects.forall(runtime.scheduler.executors)) onCutOff(suspects)
     lose(reason)
   }
 
@@ -170,16 +158,9 @@ private final class LayoutGeneration(
     summary -> TileBlockReader.read(blocks.asJava, copies.columns.indices.toArray, 0)
   }
 
-  /** By member. Joins that are planned while the layout is being built must leave room for it. */
-  private def forecastHeapBytes: Seq[Long] = {
-    val memory = runtime.executorMemory.withDefaultValue(0L)
-    val each = (definition.bytes / executors.size).min(definition.heapBytes)
-    executors.map(executor => each.min(ExecutorRuntime.layoutBytes(memory(executor))))
-  }
-
   /** Tells the driver of memory that cells cannot have, unless that part has been dropped meanwhile. */
-  private def account(part: Int, heapBytes: Seq[Long]): Unit = accounted.synchronized {
-    if (accounted(part)) runtime.setLayoutBytes(part, executors.zip(heapBytes).toMap)
+  private def account(part: Int, built: Seq[BuiltLayout]): Unit = accounted.synchronized {
+    if (accounted(part)) runtime.setLayoutBytes(part, executors.zip(built.map(_.heapBytes)).toMap)
   }
 
   private def forget(part: Int): Unit = accounted.synchronized {
@@ -198,7 +179,7 @@ private final class LayoutGeneration(
     val reply = new CompletableFuture[T]
     unanswered.add(reply)
     reply.whenComplete((_, _) => unanswered.remove(reply))
-    if (isLost) reply.completeExceptionally(loss.join())
+    if (isLost) reply.completeExceptionally(loss.get)
     else {
       runtime
         .ask(executors(member), ExecutorCommand.ForLayout(id, command))
@@ -214,6 +195,14 @@ private final class LayoutGeneration(
     reply
   }
 
+  private def watchExecutors(): Unit = if (!isLost) {
+    if (runtime.context.isStopped) lose("Spark was stopped")
+    else executors.filterNot(runtime.scheduler.executors).foreach(executor => lose(s"Executor $executor was lost"))
+    CompletableFuture
+      .delayedExecutor(LayoutGeneration.WatchMillis, TimeUnit.MILLISECONDS, _.run())
+      .execute(() => watchExecutors())
+  }
+
   /** By member. Every one gets as many splits, and as far as that allows, those whose files are on its machine. */
   private def scansOf(copies: TableCopies, scan: RDD[ColumnarRows]): Seq[TableScan] = {
     val partitions = scan.partitions
@@ -221,7 +210,7 @@ private final class LayoutGeneration(
     val byHost = addresses.indices.groupBy(addresses(_).host)
     val splits = IndexedSeq.fill(executors.size)(mutable.ArrayBuffer.empty[Int])
     val remote = partitions.indices.filterNot { split =>
-      val near = runtime.sparkScheduler.preferredHosts(scan, split).flatMap(byHost.getOrElse(_, Nil))
+      val near = runtime.scheduler.preferredHosts(scan, split).flatMap(byHost.getOrElse(_, Nil))
       near.map(splits).minByOption(_.size).filter(_.size < fair).map(_ += split).isDefined
     }
     remote.foreach(splits.minBy(_.size) += _)
@@ -231,13 +220,16 @@ private final class LayoutGeneration(
   }
 }
 
+private object LayoutGeneration {
+  private val WatchMillis = 100L
+}
+
 /** A table that has been added to one generation of a layout, with a few of its rows. */
 private final case class AddedTable(
     id: Int,
     summary: LocalLayout.TableSummary,
     sample: ColumnarRows,
     memoryBytes: Long,
-    heapBytes: Long,
     movedRows: Long,
     networkBytes: Long) {
   private val isReported = new AtomicBoolean

@@ -39,8 +39,7 @@ private final class LayoutPreview(
   private val settings = SessionSettings.of(session)
 
   /** It numbers the filters, so that those of a batch that is running on the layout keep their numbers. */
-  private val standIn =
-    new ClusterLayout(DriverRuntime.of(session.sparkContext), definition, LayoutCache.of(session.sparkContext))
+  private val standIn = new ClusterLayout(DriverRuntime.of(session.sparkContext), definition)
 
   private val covers = Option.when(conf.share) {
     val plans = joins.flatMap(planOf).asJava
@@ -60,7 +59,7 @@ private final class LayoutPreview(
 
   def costOf(cover: CoveringQuery): Double = BatchCostModel.reduction(cover.plan, selectivity)
 
-  /** None if the layout has none of the keys that the block joins on, or could not thin it. */
+  /** None if the layout has none of the keys that the block joins on. */
   def reductionOf(join: ScanGraph): Option[BlockPreview] = planOf(join).map { plan =>
     val cover = covers.flatMap(_.coverFor(plan).toScala)
     val cost = if (cover.isDefined) BatchCostModel.coveredBlock(plan) else BatchCostModel.block(plan, selectivity)
@@ -69,7 +68,7 @@ private final class LayoutPreview(
 
   private def planOf(join: ScanGraph): Option[ReductionPlan] =
     Some(new ReductionPlanner(join, standIn, standIn.definition, settings))
-      .filter(planner => planner.hasLinks && (conf.features.eager || !planner.isTooDense))
+      .filter(_.hasLinks)
       .map(_.plan(tables, LayoutPreview.AnyLimits))
 
   /** By a Spark job, which reads the first chunk of splits from all over the table. */

@@ -8,18 +8,15 @@ import scala.jdk.OptionConverters._
 import scala.util.Using
 import scala.util.control.NonFatal
 
-import hypercube.core.exchange.Urgency
-import hypercube.core.cost.UnitCosts
 import hypercube.core.reduce._
-import hypercube.core.report.ExecutionState
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeConf, QueryListener, ReductionProgress}
-import hypercube.spark.recognise.Subplans
 import hypercube.spark.recognise.scans.{OpenBlock, OpenedPlan, ScanGraph}
 import hypercube.spark.scope.QueryScope
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
  * Reduces the scans of one query, and gives its plan over what is left.
@@ -27,7 +24,6 @@ import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
  * Nothing depends on it. If there is no layout, if the layout is lost too often, or if a filter raises an error, the
  * query reads its tables itself.
  *
- * @param isOptimistic whether the plan may raise an error that the query as it was written would not
  * @param isWanted says whether so many survivors are of any use
  */
 private[spark] final class QueryReducer(
@@ -35,7 +31,6 @@ private[spark] final class QueryReducer(
     scope: QueryScope,
     conf: HypercubeConf,
     listener: QueryListener,
-    isOptimistic: Boolean,
     isWanted: ReductionResult => Boolean = _ => true) {
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val cache = LayoutCache.of(session.sparkContext)
@@ -45,7 +40,7 @@ private[spark] final class QueryReducer(
 
   def reduce(optimised: LogicalPlan): Option[ReducedPlan] = {
     val opened = OpenedPlan.of(session, optimised)
-    val graph = ScanGraph.of(opened, mayCutGroups = isOptimistic)
+    val graph = ScanGraph.of(opened)
     Option.unless(graph.isEmpty)(listener.follow(progress)).flatMap { _ =>
       val outcome = reduce(opened, graph)
       outcome.left.foreach(_.foreach(progress.declined))
@@ -58,21 +53,16 @@ private[spark] final class QueryReducer(
     for {
       layout <- layoutFor(opened).filterOrElse(mayHelp(graph, _), None)
       folded = new ScalarSubqueries(session, scope).foldedInto(opened)
-      known = if (folded eq opened) graph else ScanGraph.of(folded, mayCutGroups = isOptimistic)
-      _ <- Either.cond(!isTooDense(known, layout), (), Some(QueryReducer.TooDense))
-      reduced <- Using.resource(layout.lease())(_ => reduce(folded, known, layout, QueryReducer.Tries))
+      known = if (folded eq opened) graph else ScanGraph.of(folded)
+      reduced <- Using.resource(layout.use())(_ => reduce(folded, known, layout, QueryReducer.Tries))
     } yield reduced
   } catch {
     case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
-  } finally progress.enter(ExecutionState.DONE)
+  } finally progress.end()
 
   private def mayHelp(graph: ScanGraph, layout: ClusterLayout): Boolean =
     new ReductionPlanner(graph, layout, layout.definition, settings).isOfUse ||
       LayoutDesigner.temporaryCopies(graph, layout.definition).nonEmpty
-
-  /** It goes by the layout's definition, so such a query does not wait while the layout is built. */
-  private def isTooDense(graph: ScanGraph, layout: ClusterLayout): Boolean =
-    !conf.features.eager && new ReductionPlanner(graph, layout, layout.definition, settings).isTooDense
 
   /** Only a query of a batch waits for a layout. */
   private def layoutFor(opened: LogicalPlan): Either[Option[String], ClusterLayout] = batch match {
@@ -82,16 +72,15 @@ private[spark] final class QueryReducer(
       listener.heldBack { chosen = own.layout(choose) }
       chosen
         .filterOrElse(_.isWorthAwaiting, "the batch's layout could not be kept")
-        .filterOrElse(cache.admit(_, conf), "other batches are using the memory for layouts")
+        .filterOrElse(cache.keep, "other batches are using the memory for layouts")
         .left
         .map(Some(_))
     case None => cache.readyFor(OpenedPlan.tablesOf(opened).toSet).toRight(None)
   }
 
-  private def choose(joins: Seq[ScanGraph], sampler: TableSampler): Either[String, ClusterLayout] =
-    try cache.layoutFor(session, sampler, joins, conf)
+  private def choose(joins: Seq[ScanGraph]): Either[String, ClusterLayout] =
+    try cache.layoutFor(session, joins, conf)
     catch {
-      case QueryScope.JobCancelled(cancelled) => throw cancelled
       case NonFatal(failure) =>
         scope.failIfStopped()
         Left(s"the batch's tables could not be sampled: ${failure.getMessage.linesIterator.next()}")
@@ -106,7 +95,7 @@ private[spark] final class QueryReducer(
       try {
         if (batch.isDefined && layout.ready.isEmpty) progress.awaitingLayout(Some(layout.definition.estimate))
         val generation = if (batch.isDefined) Some(layout.generation().get()) else layout.ready
-        progress.enter(ExecutionState.PREPARING)
+        progress.end()
         Some(for {
           built <- generation.toRight(None)
           tables = QueryTables.of(opened, graph, layout, built, scope, listener)
@@ -133,8 +122,7 @@ private[spark] final class QueryReducer(
         f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."
     }
     val linked = planner.plan(tables.summaries, limits(layout, coversOthers = false))
-    val covers = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty)
-    val cover = covers.flatMap(_.coverFor(linked).toScala)
+    val cover = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty).flatMap(_.coverFor(linked).toScala)
     val plan = linked.withQuorums(planner.quorums(layout.mostPartners(session, _)).asJava)
     progress.reducing(ReductionCeilings.of(plan, cover.toJava, layout.definition.spec.shards))
     val start = System.nanoTime
@@ -145,27 +133,25 @@ private[spark] final class QueryReducer(
         case failed: ExecutionException if cover.isDefined && !Reduction.isLoss(failed.getCause) =>
           await(layout, generation, plan, None, tables.temporary)
       }
-    val remarks = new ScanRemarks(planner.graph, planner.atoms, plan, covering.flatMap(_ => covers))
-    val read = remarks.whatIsRead(run.result)
-    progress.measured(run.ofCover.foldLeft(read.figures)(_ plus _.figures.withoutRows))
+    progress.measured(run.ofCover.foldLeft(run.result.figures)(_ plus _.figures.withoutRows))
     listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
     val survivors = new Survivors(runtime, planner, reduction, run)
     scope.hold(survivors.lease)
     val cellBytes = if (TaskPages.suffice(opened, runtime)) singleCellBytes else -1
-    val placement = new SurvivorPlacement(planner, run.result, cellBytes, isOptimistic)
+    val placement = new SurvivorPlacement(planner, run.result, cellBytes)
     // A grid that reads the tables can fold their uses together, and loses nothing with the layout.
     val mayFold = opened.exists(PartialFunction.cond(_) { case open: OpenBlock => open.cube.block.sharesSources })
     if (!isWanted(run.result)) {
       reduction.release()
       Left(None)
-    } else if (!mayFold || placement.gathersAll || covering.isDefined || conf.features.eager || planner.groupsInPlace ||
-      run.result.rows < UnitCosts.TABLE_PER_SURVIVOR_READ * run.result.filteredRows) {
+    } else if (!mayFold || placement.gathersAll || covering.isDefined || conf.features.eager ||
+      run.result.rows < QueryReducer.WorthReadingSurvivors * run.result.filteredRows) {
       val broadcasts = BroadcastExecution.planner(runtime, conf, session.sessionState.conf)
-      val reduced = ReducedPlan.of(opened, planner.graph.cutsGroups, survivors, placement, broadcasts, progress)
+      val reduced = ReducedPlan.of(opened, planner.graph.cutsGroups, survivors, placement, broadcasts)
       val notes = lost.toSeq ++ built ++ tables.notes ++ covering.map(QueryReducer.describe(_, run.ofCover)) ++
-        Seq(s"Semi-joins over the layout ${QueryReducer.describe(read)}.") ++
-        Option.when(reduced.mayRaiseFalsely)(QueryReducer.OptimisticNote)
-      progress.left(remarks.of(run.result))
+        Seq(s"Semi-joins over the layout ${QueryReducer.describe(run.result)}.") ++
+        Option.when(reduced.mayRaiseFalsely)(QueryReducer.MayRunAgain)
+      progress.left(new ScanRemarks(planner.graph, planner.atoms, plan).of(run.result))
       progress.reduced(run.result.filterBytes, run.result.passes, (System.nanoTime - start) / 1000000, notes)
       Right(reduced)
     } else {
@@ -199,8 +185,7 @@ private[spark] final class QueryReducer(
       plan: ReductionPlan,
       cover: Option[CoveringQuery],
       temporary: Seq[TemporaryTable]) = {
-    val reduction =
-      new Reduction(layout, plan, cover, temporary, if (batch.isDefined) Urgency.BATCH else Urgency.INTERACTIVE)
+    val reduction = new Reduction(layout, plan, cover, temporary)
     try (reduction, reduction.on(generation).get(), cover)
     catch {
       case failure: Exception =>
@@ -224,7 +209,7 @@ private[spark] final class QueryReducer(
     if (conf.workers.isDefined || conf.slices.isDefined) -1
     else {
       val memory = runtime.memoryForCells.values
-      val perCore = memory.minOption.getOrElse(0L) * memory.size / runtime.sparkScheduler.slots
+      val perCore = memory.minOption.getOrElse(0L) * memory.size / runtime.scheduler.slots
       conf.cellBytes.getOrElse(perCore).min(QueryReducer.SingleCellBytes)
     }
 }
@@ -233,26 +218,24 @@ private[spark] object QueryReducer {
   private val Tries = 4
   private val EnoughFraction = 2e-4
   private val MaskedFraction = 5e-3
+  private val WorthReadingSurvivors = 0.7
 
-  private val OptimisticNote = "The plan is optimistic: it may fail on a row that the query does not need."
-  private val TooDense = "no filter or bound limits them, and they have too many paths for semi-joins to thin"
+  private val MayRunAgain =
+    "After an error in these rows, the query would run as it was written, with a further estimate."
 
   /** One thread joins this much in about a second. */
   private val SingleCellBytes = 300L << 20
 
-  /** Notes the query as one of its session's batch, and returns whether it joins whole tables. */
-  def expect(session: SparkSession, optimised: LogicalPlan): Boolean =
-    graphsOf(session, optimised).tapEach(LayoutCache.of(session.sparkContext).expect(session, _)).exists(_.isUnlimited)
+  /** Notes the query as one of its session's batch. */
+  def expect(session: SparkSession, optimised: LogicalPlan): Unit =
+    graphsOf(session, optimised).foreach(LayoutCache.of(session.sparkContext).expect(session, _))
 
   /** One for the query, and one for each subquery and computed input, where a scan can thin another. */
   private[batch] def graphsOf(session: SparkSession, optimised: LogicalPlan): Seq[ScanGraph] =
     (optimised +: optimised.subqueriesAll).map(OpenedPlan.of(session, _)).flatMap { opened =>
       val computed = OpenedPlan.scansOf(opened).flatMap(_.computed).distinct
-      Seq(ScanGraph.of(opened, mayCutGroups = true)).filterNot(_.isEmpty) ++ computed.flatMap(input =>
-        graphsOf(session, input.optimised))
+      Seq(ScanGraph.of(opened)).filterNot(_.isEmpty) ++ computed.flatMap(input => graphsOf(session, input.optimised))
     }
-
-  def endBatch(session: SparkSession): Unit = LayoutCache.of(session.sparkContext).endBatch(session)
 
   def isInBatch(session: SparkSession): Boolean = LayoutCache.of(session.sparkContext).batchOf(session).isDefined
 
@@ -267,7 +250,7 @@ private[spark] object QueryReducer {
     conf.reduce && (conf.workers.isEmpty || conf.features.eager) &&
     (if (isInBatch(session)) tables.nonEmpty else !cache.isEmpty && cache.readyFor(tables).isDefined) &&
     !leaves.exists(leaf => leaf.isInstanceOf[SurvivorScan] || leaf.isInstanceOf[LogicalQueryStage]) &&
-    !Subplans.isObserved(plan)
+    !PlanInternals.isObserved(plan)
   }
 
   private def describe(result: ReductionResult): String =

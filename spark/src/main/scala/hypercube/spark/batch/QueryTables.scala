@@ -44,7 +44,7 @@ private object QueryTables {
     LayoutDesigner.temporaryCopies(graph, layout.definition).foldLeft(own) { (tables, wanted) =>
       val shared = OpenedPlan.scansOf(opened).find(_.table == wanted.table).get.computed.get
       val table = temporary(shared, wanted, layout, listener)
-      val (use, lease) = (table.lease(), new ScratchLease)
+      val (use, lease) = (table.use(), new ScratchLease)
       lease.onRelease(use.close())
       scope.root.hold(lease)
       layOut(table, generation, listener) match {

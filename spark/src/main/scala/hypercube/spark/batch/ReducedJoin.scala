@@ -2,7 +2,7 @@ package hypercube.spark.batch
 
 import hypercube.core.plan.EstimateBuilder
 import hypercube.core.reduce.ReductionResult
-import hypercube.core.report.{ExecutionState, JoinEstimate}
+import hypercube.core.report.JoinEstimate
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.ColumnPacker
 import hypercube.spark.driver._
@@ -77,7 +77,7 @@ private[spark] final class SingleCellBlock private[batch] (
       query,
       fetched.lazyZip(unreduced).map(_.map(_.rows).sum + _).toArray,
       fetched.lazyZip(unreduced).map(_.map(_.filteredRows).sum.toDouble + _).toArray,
-      runtime.sparkScheduler.slots,
+      runtime.scheduler.slots,
       mayBeLost
     )
 
@@ -89,17 +89,17 @@ private[spark] final class SingleCellBlock private[batch] (
       totals: Option[GroupedOutput],
       listener: QueryListener): () => RDD[InternalRow] = {
     val estimate = dryRun(session, scope, conf)
-    val ledger = new SingleCellLedger(estimate, survivors.service, mayBeLost, progress.changed _)
+    val ledger = new SingleCellLedger(estimate, survivors.service, mayBeLost)
     runtime.open(account.ledger, ledger)
     listener.follow(progress)
     progress.estimated(estimate, Some(ledger))
     listener.announce()
-    survivors.lease.onRelease(progress.enter(ExecutionState.DONE))
+    survivors.lease.onRelease(progress.enter("done"))
     () => {
       val join = SingleCellJoin(query, sources.map(_.selection), tuples, totals, conf.blockRows)
       val inputs = sources.map(inOnePartition(session, _))
       val joined = new SingleCellJoinRdd(inputs, account.copy(rows = unreduced.sum), join, ledger)
-      progress.enter(ExecutionState.JOINING)
+      progress.enter("join")
       joined
     }
   }

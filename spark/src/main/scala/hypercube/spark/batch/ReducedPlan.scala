@@ -1,26 +1,21 @@
 package hypercube.spark.batch
 
-import hypercube.spark.driver.ReductionProgress
 import hypercube.spark.executor.CellAccount
-import hypercube.spark.recognise.Subplans
 import hypercube.spark.recognise._
 import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock, OpenedPlan}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.{ColumnPruning, NormalizeFloatingNumbers}
-import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.SQLExecution
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
  * A query's plan over its survivors.
  *
  * @param mayRaiseFalsely whether it may raise an error that the query as it was written would not
  */
-private[spark] final case class ReducedPlan(
-    plan: LogicalPlan,
-    survivors: Survivors,
-    mayRaiseFalsely: Boolean,
-    progress: ReductionProgress)
+private[spark] final case class ReducedPlan(plan: LogicalPlan, survivors: Survivors, mayRaiseFalsely: Boolean)
 
 private object ReducedPlan {
 
@@ -30,11 +25,10 @@ private object ReducedPlan {
       cutsGroups: Boolean,
       survivors: Survivors,
       placement: SurvivorPlacement,
-      broadcasts: Option[BroadcastPlanner],
-      progress: ReductionProgress): ReducedPlan = {
+      broadcasts: Option[BroadcastPlanner]): ReducedPlan = {
     val rewriter = new Rewriter(cutsGroups, survivors, placement, broadcasts)
     val cells = opened.collect { case block: OpenBlock if placement.isSingleCell(block) => block }
-    ReducedPlan(rewriter.closed(opened, None), survivors, cutsGroups || cells.exists(placement.mayFailEarly), progress)
+    ReducedPlan(rewriter.closed(opened, None), survivors, cutsGroups || cells.exists(rewriter.mayFailEarly))
   }
 
   private final class Rewriter(
@@ -59,13 +53,33 @@ private object ReducedPlan {
     }
 
     /**
+     * A cell evaluates each input's keys and filters on all of that input's rows, where Spark's joins might have removed
+     * the row first. A filter that the reduction has tested has raised no error.
+     */
+    def mayFailEarly(block: OpenBlock): Boolean = {
+      def readsOneInput(value: Expression) =
+        block.joins.inputs.exists(input => value.references subsetOf input.outputSet)
+      val early = block.joins.conditions.filter {
+        case Equality(left, right) => readsOneInput(left) && readsOneInput(right)
+        case other => readsOneInput(other)
+      }
+      !early.forall(FlattenedJoins.cannotFail) || block.inputs.exists(_.exists {
+        case Filter(condition, scan: NumberedScan) if placement.atomOf.contains(scan.number) =>
+          !FlattenedJoins
+            .conjuncts(condition)
+            .forall(test => TableRead.isQuick(test) || FlattenedJoins.cannotFail(test))
+        case step => !step.expressions.forall(FlattenedJoins.cannotFail)
+      })
+    }
+
+    /**
      * The block with its largest input left where it is, if the others have become small enough to copy. The optimiser
      * will not see these joins, so their keys are given one spelling of zero and of NaN here.
      */
     private def inPlace(open: OpenBlock, cube: CubeJoin): Option[LogicalPlan] = {
       val inputs = OpenBlock(cube.block.sources.map(_.plan))(open.cube, open.block).inputs
       val values = cube.totals.fold[Seq[Expression]](open.block.output)(_.ofOne(open.block.output))
-      val columns = Subplans.asColumns(values, cube.output)
+      val columns = PlanInternals.asColumns(values, cube.output)
       for {
         planner <- broadcasts if planner.canStay(open.joins.copy(inputs = inputs))
         joins <- planner.plan(open.joins.copy(inputs = inputs.lazyZip(open.children).map(optimised)), columns, cube)
@@ -80,7 +94,7 @@ private object ReducedPlan {
     }
 
     private def reduced(open: OpenBlock): ReducedJoin = {
-      val ledger = Option.when(placement.isSingleCell(open))(survivors.runtime.sparkScheduler.newShuffleId())
+      val ledger = Option.when(placement.isSingleCell(open))(survivors.runtime.scheduler.newShuffleId())
       val sources = open.block.sources.zip(open.children).map { case (source, input) =>
         source.copy(plan = closed(input, ledger))
       }

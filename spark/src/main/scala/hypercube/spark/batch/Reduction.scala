@@ -2,7 +2,6 @@ package hypercube.spark.batch
 
 import java.util.concurrent.{CompletableFuture, CompletionException}
 
-import hypercube.core.exchange.Urgency
 import hypercube.core.reduce.{CoveringQuery, ReductionPlan, ReductionResult}
 
 /**
@@ -29,12 +28,11 @@ private final class Reduction(
     layout: ClusterLayout,
     plan: ReductionPlan,
     cover: Option[CoveringQuery],
-    val temporary: Seq[TemporaryTable],
-    urgency: Urgency) {
+    val temporary: Seq[TemporaryTable]) {
   private var current: Option[Attempt] = None
 
   private final class Attempt(generation: CompletableFuture[LayoutGeneration]) {
-    private val holds = temporary.map(_.lease()) :+ layout.lease()
+    private val holds = temporary.map(_.use()) :+ layout.use()
     private val released = new CompletableFuture[Unit]
 
     val run: CompletableFuture[ReductionRun] = generation.thenCompose { built =>
@@ -52,7 +50,7 @@ private final class Reduction(
     private def reduce(built: LayoutGeneration, whole: ReductionPlan, ofCover: Option[ReductionResult]) = {
       val tables = temporary.map(_.on(built))
       CompletableFuture.allOf(tables: _*).thenCompose[ReductionRun] { _ =>
-        val (id, result) = built.reduce(whole, tables.map(_.join().id), urgency)
+        val (id, result) = built.reduce(whole, tables.map(_.join().id))
         released.thenRun(() => built.release(id))
         result.thenApply[ReductionRun](ReductionRun(built, id, _, ofCover, tables.map(_.join())))
       }

@@ -45,29 +45,7 @@ private final class ReductionPlanner(
   def hasLinks: Boolean = links.nonEmpty || lookups.nonEmpty
 
   /** Whether the query gains by reading the layout, where rows are thinned or lie in their groups. */
-  def isOfUse: Boolean = hasLinks || groupsInPlace
-
-  /** Whether an aggregate or a window above some atom needs no shuffle. */
-  def groupsInPlace: Boolean = atoms.indices.exists(groupedCopy(_).isDefined)
-
-  /**
-   * Whether a reduction would keep nearly every row, and still leave the join to a grid. With no filter or bound, semi-joins
-   * drop only the rows that have no partner, as the grid's own key filters do. Cycle masks add nothing once more paths pass
-   * through a row than a mask has bits. It is asked only of self-joins, whose uses of a table the grid can fold together.
-   */
-  def isTooDense: Boolean = {
-    graph.isUnlimited && laidOut.size == graph.atoms.size && atoms.indices.forall(
-      groupedCopy(_).isEmpty) && hasLinks && {
-      val largest = atoms.map(_.read.table).maxBy(_.rows)
-      val fanOuts = links.map(_.flatten.filter(end => atoms(end.atom).read.table == largest)).collect {
-        case ends if ends.size > 1 =>
-          ends.map(end => definition.tables(indexOf(atoms(end.atom).read)).rowsPerKey(end.copy)).min
-      }
-      // A cycle's last link only closes paths.
-      val pathsPerRow = fanOuts.sorted.take(atoms.count(_.read.table == largest) - 1).product
-      pathsPerRow >= java.lang.Long.SIZE && largest.rows * pathsPerRow > SurvivorPlacement.MostPathsInOneTask
-    }
-  }
+  def isOfUse: Boolean = hasLinks || atoms.indices.exists(groupedCopy(_).isDefined)
 
   /** The copy in which the atom's rows must be read, so that groupings above it can run in place. */
   def groupedCopy(planned: Int): Option[Int] = {

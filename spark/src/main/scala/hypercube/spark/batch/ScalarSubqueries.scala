@@ -4,13 +4,14 @@ import scala.collection.mutable
 import scala.util.Try
 
 import hypercube.spark.codegen.InputEvaluationException
-import hypercube.spark.recognise.{PlanEquivalence, Repeatability, Subplans, TableSnapshot}
+import hypercube.spark.recognise.{PlanEquivalence, Repeatability, TableSnapshot}
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import org.apache.spark.sql.catalyst.expressions.{Literal, ScalarSubquery}
 import org.apache.spark.sql.catalyst.optimizer.{ConstantFolding, UnwrapCastInBinaryComparison}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
 import org.apache.spark.sql.catalyst.trees.TreePattern.SCALAR_SUBQUERY
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
  * Computes the scalar subqueries of a query's filters ahead, so that a reduction can use a filter such as "since the
@@ -39,7 +40,7 @@ private final class ScalarSubqueries(session: SparkSession, scope: QueryScope) {
   private def valueOf(subquery: ScalarSubquery): Option[Literal] =
     try {
       val rows = QueryScopes.of(session.sparkContext).attempt(scope) { _ =>
-        Subplans.physical(session, subquery.plan).executeTake(2)
+        PlanInternals.physical(session, subquery.plan).executeTake(2)
       }
       Option.when(rows.length < 2)(Literal(rows.headOption.map(_.get(0, subquery.dataType)).orNull, subquery.dataType))
     } catch { case InputEvaluationException() => None }

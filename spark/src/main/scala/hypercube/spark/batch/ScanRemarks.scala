@@ -2,7 +2,7 @@ package hypercube.spark.batch
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.reduce.{CoverSelector, ReductionPlan, ReductionResult}
+import hypercube.core.reduce.{ReductionPlan, ReductionResult}
 import hypercube.core.report.ScanEstimate
 import hypercube.spark.recognise.scans.{ScanAtom, ScanGraph}
 
@@ -10,13 +10,8 @@ import hypercube.spark.recognise.scans.{ScanAtom, ScanGraph}
  * Tells an analyst what a reduction has left of each scan, and why no fewer rows.
  *
  * @param planned the graph's atoms that the plan has, in its order
- * @param covers if the reduction started from a cover. It has then tested its filters only on what the cover left
  */
-private final class ScanRemarks(
-    graph: ScanGraph,
-    planned: Seq[ScanAtom],
-    plan: ReductionPlan,
-    covers: Option[CoverSelector]) {
+private final class ScanRemarks(graph: ScanGraph, planned: Seq[ScanAtom], plan: ReductionPlan) {
   private val linked = plan.links.asScala.flatMap(_.atoms.asScala).map(_.atom).toSet
   private val lookedUp = plan.lookups.asScala.map(_.target.atom).toSet
   private val bounded = plan.bounds.asScala.flatMap(bound => Seq(bound.low.atom, bound.high.atom)).toSet
@@ -28,26 +23,9 @@ private final class ScanRemarks(
       if (place < 0) new ScanEstimate(table.name, table.rows, table.rows, "not reduced: the layout lacks it")
       else {
         val left = result.atoms.get(place)
-        new ScanEstimate(table.name, filteredRows(left, place), left.rows, remark(atom, place, keyed(number)))
+        new ScanEstimate(table.name, left.filteredRows.max(left.rows), left.rows, remark(atom, place, keyed(number)))
       }
     }
-
-  /** Without the atoms that only thin others, and so have no survivors. */
-  def whatIsRead(result: ReductionResult): ReductionResult = {
-    val read =
-      for ((left, place) <- result.atoms.asScala.zipWithIndex if planned(place).isRead)
-        yield new ReductionResult.Survivors(left.copy, left.rows, filteredRows(left, place))
-    new ReductionResult(
-      read.asJava,
-      result.paths,
-      result.passes,
-      result.filterBytes,
-      result.networkBytes,
-      result.cpuNanos)
-  }
-
-  private def filteredRows(left: ReductionResult.Survivors, place: Int): Long =
-    covers.fold(left.filteredRows)(_.filteredRows(plan.atoms.get(place))).max(left.rows)
 
   private def remark(atom: ScanAtom, place: Int, hasKeys: Boolean): String =
     if (bounded(place) && linked(place)) "thinned by keys and bounds"

@@ -3,8 +3,7 @@ package hypercube.spark.batch
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.error.{CodedException, ErrorCode}
-import hypercube.core.report.{JoinEstimate, JoinReport}
+import hypercube.core.report.{JoinEstimate, JoinReport, RetryBudgetExhaustedException}
 import hypercube.spark.driver.{JoinLedger, RequestHandler}
 import hypercube.spark.executor.{DriverRequest, FailureReply, MessageSerializer}
 
@@ -13,11 +12,7 @@ import hypercube.spark.executor.{DriverRequest, FailureReply, MessageSerializer}
  *
  * @param mayBeLost if not, as in local mode, a second fetch is no retry: the program has asked for the output twice
  */
-private final class SingleCellLedger(
-    estimate: JoinEstimate,
-    survivors: SurvivorService,
-    mayBeLost: Boolean,
-    onCharge: () => Unit)
+private final class SingleCellLedger(estimate: JoinEstimate, survivors: SurvivorService, mayBeLost: Boolean)
     extends RequestHandler
     with JoinLedger {
   private val chargedRows = mutable.Map.empty[Long, Long].withDefaultValue(0L)
@@ -29,13 +24,7 @@ private final class SingleCellLedger(
   /** Spark runs a task again whatever its error. One that is in the data would come again, so no row moves for it. */
   private val dataErrors = mutable.Map.empty[Long, Array[Byte]]
 
-  override def answer(request: DriverRequest): Any = {
-    val reply = record(request)
-    onCharge()
-    reply
-  }
-
-  private def record(request: DriverRequest): Any = synchronized {
+  override def answer(request: DriverRequest): Any = synchronized {
     request match {
       case DriverRequest.ChargeSurvivors(_, reader) if mayBeLost && dataErrors.contains(reader) =>
         FailureReply(dataErrors(reader))
@@ -43,8 +32,7 @@ private final class SingleCellLedger(
         if (!mayBeLost || chargedRows(reader) + rows <= 1.5 * estimate.rows) chargedRows(reader) += rows
         else {
           val reason = "Fetching the join's rows once more would shuffle over 1.5 times the estimate"
-          FailureReply(
-            failures.getOrElse(reader, MessageSerializer.write(new CodedException(ErrorCode.SLACK_EXHAUSTED, reason))))
+          FailureReply(failures.getOrElse(reader, MessageSerializer.write(new RetryBudgetExhaustedException(reason))))
         }
       case DriverRequest.CellFetched(bytes) => shuffledBytes += bytes
       case DriverRequest.CellFailed(reader, cause, isInTheData) =>

@@ -1,23 +1,16 @@
 package hypercube.spark.batch
 
 import hypercube.core.reduce.ReductionResult
-import hypercube.spark.recognise.{FlattenedJoins, TableRead}
 import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock, OpenedPlan}
-import org.apache.spark.sql.catalyst.expressions.{Equality, Expression}
-import org.apache.spark.sql.catalyst.plans.logical.{Filter, LeafNode, LocalRelation, LogicalPlan}
+import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LocalRelation, LogicalPlan}
 
 /**
  * Decides where a query's survivors are joined. If they are few, one task gathers them, each block is a single cell, and
  * Spark runs the rest of the query in that task too. Many are read where they lie, and their blocks get grids.
  *
  * @param cellBytes what one task may gather
- * @param isOptimistic if not, a block that may fail early gets a grid, which finds that out before any row moves
  */
-private final class SurvivorPlacement(
-    planner: ReductionPlanner,
-    result: ReductionResult,
-    cellBytes: Long,
-    isOptimistic: Boolean) {
+private final class SurvivorPlacement(planner: ReductionPlanner, result: ReductionResult, cellBytes: Long) {
   import SurvivorPlacement._
 
   /** By scan, the atom whose survivors it gives. */
@@ -49,29 +42,9 @@ private final class SurvivorPlacement(
   def isSingleCell(block: OpenBlock): Boolean = cellBytes >= 0 && block.children.forall(fitsOneTask) && {
     val largest = OpenedPlan.scansOf(block.children.maxBy(rowsOf)).map(_.number).toSet
     val tied = components.filter(_.exists(largest)).foldLeft(largest)(_ ++ _)
-    (isOptimistic || !mayFailEarly(block)) && block.children.forall { input =>
+    block.children.forall { input =>
       rowsOf(input) <= SmallTableRows || OpenedPlan.scansOf(input).exists(scan => tied(scan.number))
     }
-  }
-
-  /**
-   * A cell evaluates each input's keys and filters on all of that input's rows, where Spark's joins might have removed
-   * the row first. A filter that the reduction has tested has raised no error.
-   */
-  def mayFailEarly(block: OpenBlock): Boolean = {
-    def readsOneInput(value: Expression) =
-      block.joins.inputs.exists(input => value.references subsetOf input.outputSet)
-    val early = block.joins.conditions.filter {
-      case Equality(left, right) => readsOneInput(left) && readsOneInput(right)
-      case other => readsOneInput(other)
-    }
-    !early.forall(FlattenedJoins.cannotFail) || block.inputs.exists(_.exists {
-      case Filter(condition, scan: NumberedScan) if atomOf.contains(scan.number) =>
-        !FlattenedJoins
-          .conjuncts(condition)
-          .forall(test => TableRead.isQuick(test) || FlattenedJoins.cannotFail(test))
-      case step => !step.expressions.forall(FlattenedJoins.cannotFail)
-    })
   }
 
   private def fitsOneTask(plan: LogicalPlan): Boolean = plan match {
@@ -98,7 +71,7 @@ private object SurvivorPlacement {
   private val IndexBytes = 80
 
   /** A few seconds' work at most, since bounds spare the join most of them. */
-  val MostPathsInOneTask = 1e8
+  private val MostPathsInOneTask = 1e8
 
   private val SmallTableRows = 10000
 }

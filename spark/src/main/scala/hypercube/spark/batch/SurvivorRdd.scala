@@ -3,10 +3,11 @@ package hypercube.spark.batch
 import hypercube.core.layout.KeySelection
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.executor.{CellAccount, SingleCellJoin, SurvivorFetcher}
-import hypercube.spark.scope.{LeasedRdd, ReadsStoredRows, ScratchLease}
+import hypercube.spark.scope.{LeasedRdd, ScratchLease}
 import org.apache.spark.{OneToOneDependency, Partition, SparkContext, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.hypercube.{ReadsStoredRows, ReplicatedRdd}
 
 /** How the tasks of a [[SurvivorRdd]] take their rows. */
 private sealed trait SurvivorReading extends Serializable
@@ -36,22 +37,21 @@ private final class SurvivorRdd(
     atom: Int,
     columnCount: Int,
     reading: SurvivorReading,
-    @transient private val groups: Seq[(ShardGroup, Seq[String])],
+    @transient private val groups: Seq[(ShardGroup, Option[String])],
     @transient val service: SurvivorService,
     @transient val lease: ScratchLease)
     extends RDD[ColumnarRows](owner, Nil)
     with LeasedRdd
     with ReadsStoredRows {
 
-  override def storedRows: Seq[RDD[_]] = service.reduction.temporary.map(_.rows)
+  override def storedRows: Seq[ReplicatedRdd[_]] = service.reduction.temporary.map(_.rows)
 
   override protected def getPartitions: Array[Partition] =
     groups.zipWithIndex.map { case ((group, _), index) => SurvivorRdd.Shards(index, group) }.toArray
 
-  override protected def getPreferredLocations(partition: Partition): Seq[String] = groups(partition.index)._2
+  override protected def getPreferredLocations(partition: Partition): Seq[String] = groups(partition.index)._2.toSeq
 
   override def compute(partition: Partition, task: TaskContext): Iterator[ColumnarRows] = {
-    LeasedRdd.claim(this, task)
     val ShardGroup(shards, keys) = partition.asInstanceOf[SurvivorRdd.Shards].group
     def fetcher = new SurvivorFetcher(handler, atom, keys, columnCount, task)
     reading match {

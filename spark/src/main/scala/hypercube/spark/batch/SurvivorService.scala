@@ -4,8 +4,7 @@ import java.util.concurrent.CompletableFuture
 
 import scala.util.{Failure, Success, Try}
 
-import hypercube.core.error.{CodedException, ErrorCode}
-import hypercube.core.report.JoinReport
+import hypercube.core.report.{JoinException, JoinReport}
 import hypercube.spark.driver.{QueryListener, RequestHandler}
 import hypercube.spark.executor._
 
@@ -63,7 +62,7 @@ private final class SurvivorService(val reduction: Reduction, first: ReductionRu
       case Some(Success(run)) if !run.generation.isLost => Some(checked(run))
       case Some(Failure(cause)) if !Reduction.isLoss(cause) || losses >= SurvivorService.MostLosses =>
         val reason = s"The query's rows were lost, and could not be found again: ${cause.getCause.getMessage}"
-        throw new CodedException(ErrorCode.WORKERS_LOST, s"$reason. Run the query again.")
+        throw new JoinException(JoinException.Code.WORKERS_LOST, s"$reason. Run the query again.")
       case None if latest.isDefined => None
       case lost =>
         if (lost.isDefined) {

@@ -2,7 +2,6 @@ package hypercube.spark.batch
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.cost.UnitCosts
 import hypercube.core.layout.KeySelection
 import hypercube.core.reduce.ReductionResult
 import hypercube.core.tile.ColumnarRows
@@ -20,7 +19,7 @@ private[spark] final class Survivors private[batch] (
     planner: ReductionPlanner,
     reduction: Reduction,
     run: ReductionRun) {
-  private val handler = runtime.sparkScheduler.newShuffleId()
+  private val handler = runtime.scheduler.newShuffleId()
   private val columns = planner.atoms.indices.map(planner.columns)
   private val assignment = run.generation.assignment
 
@@ -80,7 +79,7 @@ private[spark] final class Survivors private[batch] (
   private lazy val wholeKeys: Seq[ShardGroup] = {
     val rows = counts.indices.filter(planner.groupedCopy(_).isDefined).map(counts(_).rows).max
     val heavy = planner.heavyKeys.indices.map(key => ShardGroup(0 until assignment.shards, new KeySelection(key)))
-    heavy ++ byOwner(rows * UnitCosts.GROUPING_PER_READ).map(ShardGroup(_, KeySelection.ORDINARY))
+    heavy ++ byOwner(rows * Survivors.GroupingCost).map(ShardGroup(_, KeySelection.ORDINARY))
   }
 
   /** Each executor's shards, in as many groups as are worth a task. */
@@ -97,11 +96,11 @@ private[spark] final class Survivors private[batch] (
 
   private def rdd(atom: Int, reading: SurvivorReading, groups: Seq[ShardGroup]): RDD[ColumnarRows] = {
     val located = groups.map { group =>
-      val owner = group.shards.headOption
-        .filter(_ => reading == SurvivorReading.InPlace && group.keys.heavyKey < 0)
-        .map(shard => run.generation.members(assignment.owner(shard)))
-      group -> owner.fold(runtime.scheduling.hostsWithSpareCpu)(own =>
-        Seq(runtime.sparkScheduler.locationOf(own.host, own.executor)))
+      group -> group.shards.headOption.filter(_ => reading == SurvivorReading.InPlace && group.keys.heavyKey < 0).map {
+        shard =>
+          val owner = run.generation.members(assignment.owner(shard))
+          runtime.scheduler.locationOf(owner.host, owner.executor)
+      }
     }
     new SurvivorRdd(runtime.context, handler, atom, columns(atom).length, reading, located, service, lease)
   }
@@ -110,4 +109,6 @@ private[spark] final class Survivors private[batch] (
 private object Survivors {
   private val TaskRows = 500000L
 
+  /** Grouping a row costs so many times what reading it does, and a small hash table stays in the cache. */
+  private val GroupingCost = 4
 }

@@ -16,7 +16,7 @@ private object TaskPages {
 
   def suffice(plan: LogicalPlan, runtime: DriverRuntime): Boolean = {
     val memory = runtime.executorMemory.values
-    val perCore = memory.minOption.getOrElse(0L) * memory.size / runtime.sparkScheduler.slots
+    val perCore = memory.minOption.getOrElse(0L) * memory.size / runtime.scheduler.slots
     val byDefault =
       ByteArrayMethods.nextPowerOf2(perCore / DefaultPagesPerCore).max(SmallestPageBytes).min(LargestPageBytes)
     val pageBytes = runtime.context.getConf.getSizeAsBytes("spark.buffer.pageSize", byDefault)

@@ -4,41 +4,38 @@ import java.util.concurrent.{CancellationException, CompletableFuture}
 
 import scala.collection.mutable
 
-import hypercube.core.cache.AccountedCache
 import hypercube.core.tile.ColumnarRows
-import hypercube.spark.scope.ReplicatedRdd
+import org.apache.spark.sql.hypercube.ReplicatedRdd
 
 /**
  * Rows that a query has computed, as one more table of a layout. It is laid out in whichever generation asks for it, and
- * dropped whenever nobody has a lease on it.
+ * dropped whenever nobody uses it.
  *
  * @param rows cannot change, and can be read without a task. So the table is the same in each generation
  */
 private final class TemporaryTable(
     val layout: ClusterLayout,
     val copies: TableCopies,
-    val rows: ReplicatedRdd[ColumnarRows])
-    extends AccountedCache.Item {
-  private val cache = layout.cache
+    val rows: ReplicatedRdd[ColumnarRows]) {
   private val added = mutable.Map.empty[LayoutGeneration, (Int, CompletableFuture[AddedTable])]
+  private var users = 0
 
-  def lease(): AccountedCache.Lease = cache.lease(this)
-
-  /** Starts to lay it out there if need be. Somebody must have a lease on it. */
-  def on(generation: LayoutGeneration): CompletableFuture[AddedTable] = synchronized {
-    added.filterInPlace { case (known, (_, table)) => !known.isLost && !table.isCompletedExceptionally }
-    if (!cache.isLeased(this))
-      CompletableFuture.failedFuture[AddedTable](new CancellationException("The query has ended"))
-    else added.getOrElseUpdate(generation, generation.add(copies, rows))._2
-  }.thenApply { table =>
-    cache.charge(this, table.heapBytes)
-    table
+  /** Keeps it from being dropped until the result is closed. */
+  def use(): AutoCloseable = {
+    synchronized(users += 1)
+    () => leave()
   }
 
-  override def isWorthKeeping: Boolean = false
+  /** Starts to lay it out there if need be. Somebody must be using it. */
+  def on(generation: LayoutGeneration): CompletableFuture[AddedTable] = synchronized {
+    added.filterInPlace { case (known, (_, table)) => !known.isLost && !table.isCompletedExceptionally }
+    if (users == 0) CompletableFuture.failedFuture(new CancellationException("The query has ended"))
+    else added.getOrElseUpdate(generation, generation.add(copies, rows))._2.copy()
+  }
 
-  override def evicted(): Unit = synchronized {
-    if (cache.holds(this)) Nil else added.toSeq.tapEach(added -= _._1)
+  private def leave(): Unit = synchronized {
+    users -= 1
+    if (users > 0) Nil else added.toSeq.tapEach(added -= _._1)
   }.foreach { case (generation, (id, table)) =>
     // A table that is still being laid out is dropped by its failure.
     if (!table.cancel(false)) generation.drop(id)

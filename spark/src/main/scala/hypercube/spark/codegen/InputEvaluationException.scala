@@ -1,6 +1,5 @@
 package hypercube.spark.codegen
 
-import hypercube.core.error.CodedException
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.SparkThrowable
 
@@ -15,14 +14,8 @@ final class InputEvaluationException(error: Exception) extends RuntimeException(
 object InputEvaluationException {
   private val DataExceptionClass = "22"
 
-  /**
-   * Matches a failure that this has caused, or a data exception in what Spark computes of an input. One that has been
-   * given a code has been dealt with.
-   */
-  def unapply(failure: Throwable): Boolean =
-    isAmongCauses(failure) && ExceptionUtils.indexOfType(failure, classOf[CodedException]) < 0
-
-  def isAmongCauses(failure: Throwable): Boolean = ExceptionUtils.getThrowables(failure).exists {
+  /** Matches a failure that this has caused, or a data exception in what Spark computes of an input. */
+  def unapply(failure: Throwable): Boolean = ExceptionUtils.getThrowables(failure).exists {
     case spark: SparkThrowable => String.valueOf(spark.getSqlState).startsWith(DataExceptionClass)
     case other => other.isInstanceOf[InputEvaluationException]
   }

@@ -30,6 +30,7 @@ final class PackedRows private (val bytes: Array[Byte], val count: Int, width: I
 }
 
 object PackedRows {
+  private val FullBytes = 1 << 19
 
   /** Takes rows until there are none left or a limit is reached. */
   def take(rows: java.util.Iterator[InternalRow], schema: StructType, maxRows: Int, maxBytes: Int): PackedRows = {
@@ -48,4 +49,8 @@ object PackedRows {
     }
     new PackedRows(packed.toByteArray, count, schema.length)
   }
+
+  /** Takes them all, one array after another. */
+  def all(rows: Iterator[InternalRow], schema: StructType): Iterator[PackedRows] =
+    Iterator.continually(rows.asJava).takeWhile(_.hasNext).map(take(_, schema, Int.MaxValue, FullBytes))
 }

@@ -1,21 +1,19 @@
 package hypercube.spark.driver
 
-import java.util.concurrent.ThreadLocalRandom
-
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.plan.EstimateBuilder
-import hypercube.core.report.{ExecutionState, JoinEstimate}
+import hypercube.core.report.JoinEstimate
 import hypercube.spark.executor.{DriverRequest, ExecutorRuntime}
-import hypercube.spark.recognise.{BroadcastBlock, BroadcastPlanner, CountedScan, Repeatability, RowBound, Subplans}
+import hypercube.spark.recognise.{BroadcastBlock, BroadcastPlanner, CountedScan, Repeatability, RowBound}
 import org.apache.spark.{Partition, SparkEnv, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project}
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.hypercube.SparkSchedulerState
+import org.apache.spark.sql.hypercube.{PlanInternals, SparkSchedulerState}
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.util.LongAccumulator
 
@@ -25,9 +23,9 @@ import org.apache.spark.util.LongAccumulator
  */
 private[spark] final class BroadcastExecution(session: SparkSession, block: BroadcastBlock) {
   private val runtime = DriverRuntime.of(session.sparkContext)
-  val progress = new JoinProgress(block.round)
+  private val progress = new JoinProgress(block.round)
   private val gatherings = BroadcastExecution.gatherings(runtime)
-  private val id = runtime.sparkScheduler.newShuffleId()
+  private val id = runtime.scheduler.newShuffleId()
   private val rows, bytes = session.sparkContext.longAccumulator
   private val gathered = mutable.Set.empty[Int]
 
@@ -39,7 +37,7 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
     gatherings
   )
 
-  private val ledger = new BroadcastLedger(estimate, rows, bytes, gatherings, runtime, progress.changed _)
+  private val ledger = new BroadcastLedger(estimate, rows, bytes, gatherings, runtime.scheduler)
 
   def announce(listener: QueryListener): Unit = {
     runtime.open(id, ledger)
@@ -47,7 +45,7 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
     progress.estimated(estimate, Some(ledger))
     listener.follow(progress)
     listener.announce()
-    progress.enter(ExecutionState.JOINING)
+    progress.enter("join")
   }
 
   /** Whether the input has yet to be gathered in this run. It is true only once. */
@@ -67,7 +65,7 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
       case part => Option.when(Repeatability.isPlain(part) && !part.exists(_.isInstanceOf[CountedScan]))(count(part))
     }
     copied.foreach(bound { part => scanned += part; 0 })
-    val scans = scanned.toSeq.map(part => Subplans.resume(session, Project(Nil, part)).executedPlan.execute())
+    val scans = scanned.toSeq.map(part => PlanInternals.resume(session, Project(Nil, part)).executedPlan.execute())
     val counts = if (scans.isEmpty) Nil else BroadcastExecution.count(runtime, scans)
     copied.map(bound(part => counts(scanned.indexWhere(_ eq part)))(_).get)
   }
@@ -81,7 +79,7 @@ private[spark] object BroadcastExecution {
     .map(new BroadcastPlanner(_, copies(runtime), sql.autoBroadcastJoinThreshold))
 
   /** How often each row of a small input moves. */
-  private def copies(runtime: DriverRuntime): Int = gatherings(runtime) + runtime.membership.executors.size.max(1)
+  private def copies(runtime: DriverRuntime): Int = gatherings(runtime) + runtime.scheduler.executors.size.max(1)
 
   private def gatherings(runtime: DriverRuntime): Int = if (runtime.context.isLocal) 0 else 1
 
@@ -105,12 +103,8 @@ private[spark] object BroadcastExecution {
     override protected def getPartitions: Array[Partition] = firstParent[InternalRow].partitions
 
     override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] = {
-      val request = DriverRequest.ChargeBroadcast(SparkEnv.get.executorId, task.taskAttemptId())
-      while (!ExecutorRuntime.here.ask[Boolean](account, request)) {
-        // Spark may start the task here again. A random pause keeps that cheap, and two such tasks out of step.
-        Thread.sleep(ThreadLocalRandom.current.nextLong(10, 100))
-        SparkSchedulerState.stopIfKilled(task)
-      }
+      val request = DriverRequest.ChargeBroadcast(SparkEnv.get.executorId, task.stageId(), task.taskAttemptId())
+      if (!ExecutorRuntime.here.ask[Boolean](account, request)) SparkSchedulerState.decline(task)
       firstParent[InternalRow].iterator(partition, task)
     }
   }

@@ -2,9 +2,9 @@ package hypercube.spark.driver
 
 import scala.collection.mutable
 
-import hypercube.core.error.{CodedException, ErrorCode}
-import hypercube.core.report.{JoinEstimate, JoinReport}
+import hypercube.core.report.{JoinEstimate, JoinReport, RetryBudgetExhaustedException}
 import hypercube.spark.executor.{DriverRequest, FailureReply, MessageSerializer}
+import org.apache.spark.sql.hypercube.SparkSchedulerState
 import org.apache.spark.util.LongAccumulator
 
 /**
@@ -19,23 +19,20 @@ private[spark] final class BroadcastLedger(
     rows: LongAccumulator,
     bytes: LongAccumulator,
     gatherings: Int,
-    runtime: DriverRuntime,
-    onCharge: () => Unit)
+    scheduler: SparkSchedulerState)
     extends RequestHandler
     with JoinLedger {
   private val holders = mutable.Set.empty[String]
 
   override def answer(request: DriverRequest): Any = request match {
-    case DriverRequest.ChargeBroadcast(executor, task) =>
-      if (charge(executor)) {
-        onCharge()
-        true
-      } else if (runtime.membership.executors.exists(synchronized(holders.toSet))) {
-        runtime.reschedule(task, "Its executor may not take a copy of the join's small inputs")
+    case DriverRequest.ChargeBroadcast(executor, stage, task) =>
+      if (charge(executor)) true
+      else if (scheduler.executors.exists(synchronized(holders.toSet))) {
+        scheduler.holdBack(stage, task)
         false
       } else {
         val reason = "Copying the join's small inputs to one more executor would shuffle over 1.5 times the estimate"
-        FailureReply(MessageSerializer.write(new CodedException(ErrorCode.SLACK_EXHAUSTED, reason)))
+        FailureReply(MessageSerializer.write(new RetryBudgetExhaustedException(reason)))
       }
     case other => throw new IllegalArgumentException(s"$other is not for a broadcast join")
   }

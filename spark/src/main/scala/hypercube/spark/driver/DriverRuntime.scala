@@ -8,33 +8,25 @@ import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.util.{Success, Try}
 
-import hypercube.core.schedule.MembershipEvent
-import hypercube.spark.executor._
-import hypercube.spark.scope.QueryScopes
+import hypercube.spark.executor.{DriverRequest, ExecutorCommand, ExecutorRuntime, FailureReply, MessageSerializer}
 import org.apache.spark.{SparkContext, SparkEnv}
 import org.apache.spark.sql.hypercube.{FreeSpace, RpcEndpoints, SparkSchedulerState}
 
 /** The engine's state and services on a driver, which all of its queries share. */
 private[spark] final class DriverRuntime private (val context: SparkContext) {
-  val sparkScheduler = new SparkSchedulerState(context)
-  val membership = new ExecutorMembership(context)
+  val scheduler = new SparkSchedulerState(context)
 
-  private val scopes = QueryScopes.of(context)
+  private[driver] val traffic = new Traffic
+  private[driver] val procession = new Procession(scheduler)
+  private[driver] val slowExecutors = new SlowExecutorTracker(scheduler)
+  private[driver] val scratch = new ScratchBudget(() => freeSpace(1.second))
+
   private val handlers = new ConcurrentHashMap[Int, WeakReference[RequestHandler]]().asScala
   private val layoutBytes = new ConcurrentHashMap[Int, Map[String, Long]]().asScala
-  private val mailboxes = new ExecutorMailboxes(membership)
-  private val rpc = new RpcEndpoints.Driver(SparkEnv.get, mailboxes.open, answer)
-
-  val scheduling = new SchedulerHost(this)
-
-  membership.subscribe {
-    case lost: MembershipEvent.Lost =>
-      handlers.values.flatMap(weak => Option(weak.get)).foreach(_.executorLost(lost.executor))
-    case _ =>
-  }
+  private val rpc = new RpcEndpoints.Driver(SparkEnv.get, answer)
 
   /** The executors that accept commands, each with the bytes of memory that Spark manages there. */
-  def executorMemory: Map[String, Long] = mailboxes.memoryBytes
+  def executorMemory: Map[String, Long] = rpc.executors(scheduler.executors)
 
   /** What the cells on each of those may hold, beside its layouts. */
   def memoryForCells: Map[String, Long] = executorMemory.transform { (executor, bytes) =>
@@ -43,7 +35,7 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
 
   /** What the executors' disks have free, if each is to take as much as the fullest can. */
   def freeScratchBytes: Long = {
-    val disks = measureExecutors(3.seconds).map(_._1).groupMapReduce(_.disk)(_.bytes)(_ min _).values
+    val disks = freeSpace(3.seconds).groupMapReduce(_.disk)(_.bytes)(_ min _).values
     disks.minOption.getOrElse(0L) * disks.size
   }
 
@@ -55,11 +47,9 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
    * As [[executorMemory]], after a task has been sent to each executor that has yet to run one of ours. One that has no
    * slot free for a while is left out.
    */
-  def greetExecutors(): Map[String, Long] = scopes.outside {
+  def greetExecutors(): Map[String, Long] = {
     val giveUp = DriverRuntime.LongestGreeting.fromNow
-    def strangers = sparkScheduler.locations.collect {
-      case (id, (_, place)) if !executorMemory.contains(id) => place
-    }.toSeq
+    def strangers = scheduler.locations.collect { case (id, (_, place)) if !executorMemory.contains(id) => place }.toSeq
     while (strangers.nonEmpty && giveUp.hasTimeLeft()) {
       val greetings = context.makeRDD(strangers.map(place => place -> Seq(place)))
       val job = context.submitJob(greetings, DriverRuntime.greet, greetings.partitions.indices, (_, _: Unit) => (), ())
@@ -70,23 +60,24 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
     executorMemory
   }
 
-  /** Fails as soon as the executor is lost. */
-  def ask(executor: String, command: ExecutorCommand): Future[Array[Byte]] =
-    mailboxes.ask(executor, MessageSerializer.write(command))
+  def isSlow(executor: String): Boolean = slowExecutors.has(executor)
 
-  /** Has Spark end a task and, unless another has done its work, schedule it again. That does not count as a failure. */
-  def reschedule(task: Long, reason: String): Unit = context.killTaskAttempt(task, interruptThread = false, reason)
+  def ask(executor: String, command: ExecutorCommand): Future[Array[Byte]] =
+    rpc.ask(executor, MessageSerializer.write(command))
 
   /** Whether any executor is still working on a command, as it does in a pass. */
-  def awaitsExecutors: Boolean = mailboxes.awaitsAnswers
+  def awaitsExecutors: Boolean = rpc.awaits(scheduler.executors)
 
-  /** Returns when a request has come through the threads that answer tasks. */
-  def ping(): Unit = rpc.ping()
+  /** Returns when a request has come through the threads that answer tasks, and the lock that they share is free. */
+  def ping(): Unit = {
+    rpc.ping()
+    traffic.size
+  }
 
   /** Sends the command to every executor, and returns the future answers. */
   def tellAll(command: ExecutorCommand): Seq[Future[Array[Byte]]] = {
     val bytes = MessageSerializer.write(command)
-    if (context.isStopped) Nil else executorMemory.keys.toSeq.map(mailboxes.ask(_, bytes))
+    if (context.isStopped) Nil else executorMemory.keys.toSeq.map(rpc.ask(_, bytes))
   }
 
   /** Sends the command to every executor, and returns the answers that come within the timeout. */
@@ -101,18 +92,15 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
     handlers(round) = new WeakReference(handler)
   }
 
-  private[driver] def measureExecutors(timeout: FiniteDuration): Seq[(FreeSpace, CpuLoad)] =
-    askAll(ExecutorCommand.Measure, timeout).map(MessageSerializer.read[(FreeSpace, CpuLoad)])
+  private def freeSpace(timeout: FiniteDuration): Seq[FreeSpace] =
+    askAll(ExecutorCommand.MeasureDisk, timeout).map(MessageSerializer.read[FreeSpace])
 
   private def answer(bytes: Array[Byte]): Future[Array[Byte]] = {
     implicit val sameThread: ExecutionContext = ExecutionContext.parasitic
     val reply = Try {
-      MessageSerializer.read[(Int, DriverRequest)](bytes) match {
-        case (rdd, DriverRequest.ClaimLease(task)) => scopes.leases.claim(rdd, task)
-        case (round, request) =>
-          val handler = handlers.get(round).flatMap(weak => Option(weak.get))
-          handler.getOrElse(throw new IllegalStateException(s"Round $round has ended")).answer(request)
-      }
+      val (round, request) = MessageSerializer.read[(Int, DriverRequest)](bytes)
+      val handler = handlers.get(round).flatMap(weak => Option(weak.get))
+      handler.getOrElse(throw new IllegalStateException(s"Round $round has ended")).answer(request)
     } match {
       case Success(later: Future[_]) => later
       case now => Future.fromTry(now)

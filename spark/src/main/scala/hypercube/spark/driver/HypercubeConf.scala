@@ -9,11 +9,11 @@ final case class HypercubeConf(
     prune: Boolean,
     reduce: Boolean,
     share: Boolean,
-    hasPrecedence: Boolean,
     stayRows: Option[Long],
     shards: Option[Int],
     layoutBytes: Option[Long],
     layoutScratchBytes: Option[Long],
     cellBytes: Option[Long],
     blockRows: Int,
-    slices: Option[Int])
+    slices: Option[Int],
+    isInBatch: Boolean = false)

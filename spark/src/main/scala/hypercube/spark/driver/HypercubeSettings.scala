@@ -2,7 +2,6 @@ package hypercube.spark.driver
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.core.plan.OptimizerFeatures
 import hypercube.core.tile.TileBlockHeader
 import org.apache.spark.sql.internal.SQLConf
@@ -16,7 +15,7 @@ final case class HypercubeSetting(name: String, defaultValue: String, doc: Strin
 
   private def read[T](conf: SQLConf, expected: String)(parse: String => Option[T]): T = {
     val text = conf.getConfString(name, defaultValue)
-    parse(text.trim).getOrElse(throw new CodedException(ErrorCode.BAD_OPTION, s"$name must be $expected, not '$text'"))
+    parse(text.trim).getOrElse(throw new IllegalArgumentException(s"$name must be $expected, not '$text'"))
   }
 }
 
@@ -43,11 +42,6 @@ object HypercubeSettings {
     "Lay a batch's tables out in the executors' memory, and thin each join's inputs by semi-joins over that layout.")
   private val Share =
     setting("share", false, "Let the similar queries of a batch start from one reduction that covers them all.")
-  private val Precedence =
-    setting(
-      "precedence",
-      false,
-      "Give this session's batch a layout even while other batches use the memory for layouts.")
   private val StayRows = setting(
     "stayRows",
     1000000,
@@ -81,7 +75,6 @@ object HypercubeSettings {
       Prune,
       Reduce,
       Share,
-      Precedence,
       StayRows,
       Shards,
       LayoutMemory,
@@ -99,7 +92,6 @@ object HypercubeSettings {
     Prune.isOn(conf),
     Reduce.isOn(conf),
     Share.isOn(conf),
-    Precedence.isOn(conf),
     StayRows.count(conf, Long.MaxValue),
     Shards.count(conf, MaxWorkers).map(_.toInt),
     LayoutMemory.count(conf, Long.MaxValue),

@@ -4,7 +4,7 @@ import java.util.concurrent.{ConcurrentHashMap, LinkedBlockingQueue, TimeUnit}
 
 import scala.collection.{concurrent, mutable}
 import scala.concurrent.ExecutionContext
-import scala.concurrent.duration._
+import scala.concurrent.duration.Deadline
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
@@ -14,9 +14,11 @@ import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.executor._
 import hypercube.spark.recognise.{FlattenedJoins, JoinSource, MultiJoin, Repeatability}
-import hypercube.spark.scope.{CachedInput, LeasedRdd, QueryScope, ReplicatedRdd, ScratchLease}
+import hypercube.spark.scope.{LeasedRdd, QueryScope, ScratchLease}
 import org.apache.spark.rdd.{RDD, UnionRDD}
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.ReplicatedRdd
+import org.apache.spark.storage.StorageLevel
 import org.apache.spark.{SparkContext, TaskContext}
 
 /**
@@ -106,7 +108,7 @@ private final class InputPassRunner(
     def askHolders(): Unit = {
       val byHolder = missing.toArray.groupBy { split =>
         val source = wanted.sourceOf(split)
-        opened(source).locations.get(split - sourceScans(source).firstSplit).filterNot(runtime.membership.isSlow)
+        opened(source).locations.get(split - sourceScans(source).firstSplit).filterNot(runtime.slowExecutors.has)
       }
       await(byHolder.collect { case (Some(holder), splits) =>
         holder -> ExecutorCommand.RunPass(round, bytes, splits)
@@ -148,48 +150,42 @@ private final class InputPassRunner(
     }
     while (awaited.nonEmpty) {
       if (overdue.isEmpty && 4 * awaited.size <= commands.size)
-        overdue = Some(start + InputPassRunner.patience(Deadline.now - start))
-      overdue.fold(Option(replies.take()))(by =>
-        Option(replies.poll(by.timeLeft.toNanos, TimeUnit.NANOSECONDS))) match {
-        case Some((holder, reply)) =>
-          awaited -= holder
-          reply.foreach(accept)
-        case None =>
-          awaited.foreach(runtime.membership.reportSlow(_).get())
+        overdue = Some(start + SlowExecutorTracker.timeout(Deadline.now - start))
+      Option(replies.poll(InputPassRunner.PollMillis, TimeUnit.MILLISECONDS)) match {
+        case Some((holder, reply)) => if (awaited.remove(holder)) reply.foreach(accept)
+        case None if runtime.context.isStopped => throw new IllegalStateException("Spark was stopped")
+        case None if overdue.exists(_.isOverdue()) =>
+          awaited.foreach(runtime.slowExecutors.add)
           awaited.clear()
+        case None => awaited.filterInPlace(runtime.scheduler.executors)
       }
     }
   }
 
-  private def avoidingSlowExecutors(splits: Seq[Int]): RDD[ColumnarRows] = {
-    val (slow, others) =
-      runtime.membership.members.values.partition(member => runtime.membership.isSlow(member.executor))
-    if (slow.isEmpty || others.isEmpty) scan
+  private def avoidingSlowExecutors(splits: Seq[Int]): RDD[ColumnarRows] =
+    if (!runtime.slowExecutors.nonEmpty) scan
     else {
-      val places = others.map(member => Seq(runtime.sparkScheduler.locationOf(member.host, member.executor)))
-      new PreferredLocationsRdd(scan, splits.zip(Iterator.continually(places).flatten).toMap)
+      val others = Iterator.continually(runtime.slowExecutors.others.values.map(_._2)).takeWhile(_.nonEmpty).flatten
+      new PreferredLocationsRdd(scan, splits.zip(others.map(Seq(_))).toMap)
     }
-  }
 
   private def open(source: JoinSource): OpenedSource = {
     val scan = InputScans.rows(session, source.plan, source.scanned, source.hint)
     if (Repeatability.isPlain(source.plan)) new OpenedSource(scan, InputCaching.ForJoin(scan.id, None))
     else if (!Repeatability.isRepeatable(source.plan)) {
-      new OpenedSource(ReplicatedRdd.of(scan, scope.own)(_.size), InputCaching.BySpark)
+      new OpenedSource(ReplicatedRdd.of(scan, scope.onDiscard)(_.size), InputCaching.BySpark)
     } else {
-      val cached = new CachedInput(scan)
       // Computing another block's output again would shuffle that block's rows again.
-      if (FlattenedJoins.rounds(source.plan) > 0) scope.own(cached) else lease.onRelease(cached.unpersist())
-      new OpenedSource(cached, InputCaching.BySpark)
+      if (FlattenedJoins.rounds(source.plan) > 0) scope.onDiscard(() => scan.unpersist())
+      else lease.onRelease(scan.unpersist())
+      new OpenedSource(scan.persist(StorageLevel.MEMORY_AND_DISK), InputCaching.BySpark)
     }
   }
 }
 
 private object InputPassRunner {
   private val InlineBytes = 64 << 10
-
-  /** How long an executor may take over a pass that three quarters of them have finished in `usual`. */
-  private def patience(usual: FiniteDuration): FiniteDuration = usual * 4 + 10.seconds
+  private val PollMillis = 100L
 
   /** Every job of the round depends on this, the join's included, and so holds the lease. */
   private final class AllSplits(

@@ -2,12 +2,12 @@ package hypercube.spark.driver
 
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.ColumnPacker
-import hypercube.spark.recognise.Subplans
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution._
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.vectorized.ColumnarBatch
 
 /** Plans the scan of a join's input with Spark, and converts its rows to the core's columns. */
@@ -19,7 +19,7 @@ private[spark] object InputScans {
       base: LogicalPlan,
       columns: Seq[Attribute],
       hint: Option[Expression]): RDD[ColumnarRows] = {
-    val plan = Subplans.resume(session, Project(columns, hint.foldRight(base)(Filter))).executedPlan
+    val plan = PlanInternals.resume(session, Project(columns, hint.foldRight(base)(Filter))).executedPlan
     val types = columns.map(_.dataType)
     val scan = Some(plan).filter(_ => base.children.isEmpty).flatMap(columnarScan)
     scan.map(found => (found, columns.map(column => found.output.indexWhere(_.exprId == column.exprId)))) match {

@@ -1,7 +1,7 @@
 package hypercube.spark.driver
 
 import hypercube.core.report.JoinReport
-import hypercube.core.schedule.slices.JoinStageScheduler
+import hypercube.core.schedule.JoinStageScheduler
 
 /** Counts the rows of a join as they move. */
 private[spark] trait JoinLedger {

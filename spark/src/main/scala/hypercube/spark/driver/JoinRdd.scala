@@ -2,7 +2,6 @@ package hypercube.spark.driver
 
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.executor.{JoinTask, JoinTaskDescriptor}
-import hypercube.spark.scope.LeasedRdd
 import org.apache.spark.{NarrowDependency, Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
@@ -21,10 +20,8 @@ private final class JoinRdd(
 
   override protected def getPartitions: Array[Partition] = Array.tabulate(partitionCount)(JoinRdd.JoinPartition)
 
-  override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] = {
-    LeasedRdd.claim(firstParent[ColumnarRows], task)
+  override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] =
     new JoinTask(descriptor, firstParent[ColumnarRows], partition.index, task)
-  }
 }
 
 private object JoinRdd {

@@ -1,24 +1,20 @@
 package hypercube.spark.driver
 
-import java.util.concurrent.ExecutionException
-import java.util.concurrent.atomic.AtomicBoolean
-
 import scala.concurrent.duration._
-import scala.jdk.OptionConverters._
 
 import hypercube.core.plan.{ClusterCapacity, GridPlan, GridPlanner}
-import hypercube.core.report.{ExecutionState, JoinEstimate}
-import hypercube.core.schedule.RoundLease
-import hypercube.core.schedule.slices.JoinStageScheduler
+import hypercube.core.report.JoinEstimate
+import hypercube.core.schedule.JoinStageScheduler
 import hypercube.core.shuffle.TileSchema
 import hypercube.core.stats.StatisticsCollector
 import hypercube.spark.executor._
 import hypercube.spark.recognise.{GroupedOutput, MultiJoin}
-import hypercube.spark.scope.{QueryScope, ReplicatedRdd, ScratchLease}
+import hypercube.spark.scope.{QueryScope, ScratchLease}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.SQLExecution
+import org.apache.spark.sql.hypercube.ReplicatedRdd
 
 /**
  * Executes one multiway join, on the driver: it collects statistics, plans, maps, reports the estimate, and joins.
@@ -37,7 +33,8 @@ private[spark] final class MultiwayJoinExecution(
     progress: JoinProgress,
     reduced: Map[Int, ReducedInput] = Map.empty) {
   private val runtime = DriverRuntime.of(session.sparkContext)
-  private val id = runtime.sparkScheduler.newShuffleId()
+  private val id = runtime.scheduler.newShuffleId()
+  private val room = new Room(runtime, conf)
 
   private val lease = new ScratchLease
   scope.hold(lease)
@@ -48,8 +45,6 @@ private[spark] final class MultiwayJoinExecution(
     runtime.askAll(ExecutorCommand.Drop(id), MultiwayJoinExecution.DropTimeout)
   }
 
-  private final class Grant(val round: RoundLease, val tasks: Int)
-
   private final class Ready(
       val plan: GridPlan,
       val pass: MapPass,
@@ -57,15 +52,15 @@ private[spark] final class MultiwayJoinExecution(
       val joinScheduler: JoinStageScheduler)
 
   private lazy val statistics = {
-    val capacity = this.capacity
-    val statistics = new StatisticsCollector(block.query, inputs, capacity.nominalWorkers)
+    val statistics = new StatisticsCollector(block.query, inputs, room.capacity.nominalWorkers)
+    val capacity = room.capacity
     if (conf.prune && conf.features.eager) statistics.pruneEagerly()
     else if (conf.prune) statistics.prune(new GridPlanner(statistics.query, _, conf.features, capacity).bytes)
-    progress.enter(ExecutionState.PLANNING)
+    progress.enter("plan")
     statistics
   }
 
-  lazy val planned: PlannedJoin = PlannedJoin.of(block, reduced, statistics, capacity, conf)
+  lazy val planned: PlannedJoin = PlannedJoin.of(block, reduced, statistics, room.capacity, conf)
 
   /** Does all that comes before the shuffle, and writes nothing. */
   def dryRun(): JoinEstimate = {
@@ -74,82 +69,61 @@ private[spark] final class MultiwayJoinExecution(
   }
 
   /**
-   * Runs every step up to the estimate. The returned function gives the join's RDD. Rows move only when that RDD is read.
+   * Runs every step up to the estimate. The returned function waits for memory and then gives the join's RDD. Rows move
+   * only when that RDD is read.
    */
   def prepare(totals: Option[GroupedOutput], listener: QueryListener): () => RDD[InternalRow] = {
     listener.follow(progress)
     listener.moved(inputs.copiedRows)
     if (ReplicatedRdd.under(inputs.scan).exists(_.lacksACopy)) progress.addNote(ReplicatedRdd.OneCopyWarning)
-    val round = runtime.scheduling.openRound(scope)
-    val isDone = new AtomicBoolean
-    def finish(): Unit = if (!isDone.getAndSet(true)) progress.enter(ExecutionState.DONE)
-    lease.onRelease {
-      round.close()
-      finish()
+    val ticket = runtime.traffic.enter()
+    val place = new runtime.procession.Place
+    def leaveQueues(): Unit = {
+      place.leave()
+      if (ticket.leave()) progress.enter("done")
     }
-    val grant = planned.plan.map(plan => new Grant(round, awaitTurn(round, plan, listener)))
-    val ready = map(forClusterAsItIs, grant)
+    lease.onRelease(leaveQueues())
+    val ready = map(inTurn(place, listener), Some(ticket))
     inputs.release()
     listener.announce()
     ready.fold[() => RDD[InternalRow]] {
-      progress.enter(ExecutionState.JOINING)
-      round.close()
-      finish()
+      progress.enter("join")
+      leaveQueues()
       () => runtime.context.parallelize(Seq.empty[InternalRow], 1)
     } { work =>
       def onClaim(fetchMillis: Long): Unit = {
         progress.fetched(fetchMillis)
-        val openTasks = work.joinScheduler.openPartitions
-        round.advanced(openTasks, work.joinScheduler.progress)
-        if (openTasks == 0) finish()
+        if (work.joinScheduler.openPartitions == 0) leaveQueues() else ticket.beginJoining()
       }
-      val joined = join(work, totals, listener, onClaim)
+      val joined = join(work, totals, onClaim)
+      place.mapped(() => 0)
       () => {
-        progress.enter(ExecutionState.JOINING)
+        progress.enter("join")
+        place.mapped(() => work.joinScheduler.openPartitions)
+        listener.heldBack(admit(ticket, work))
         joined
       }
     }
   }
 
-  private def capacity: ClusterCapacity = RoundSizing.capacity(runtime, conf)
-
-  /**
-   * Returns how many tasks the round has been granted. The plan's forecast of the tiles is good enough where the disks
-   * have plenty of room. A round waits for room or is refused only on their exact size, which a dry run gives.
-   */
-  private def awaitTurn(round: RoundLease, plan: GridPlan, listener: QueryListener): Int = {
-    val sizing = new RoundSizing(runtime, conf, plan, planned.capacity)
-    def request(tiles: Map[String, Long], isForecast: Boolean) = {
-      val answer = round.request(sizing.demand(tiles, isForecast))
-      try {
-        listener.heldBack(answer.get())
-        answer.get().toScala
-      } catch { case refusal: ExecutionException => throw refusal.getCause }
+  /** In a batch, a round waits for its turn, and is planned again if a machine has come or gone meanwhile. */
+  private def inTurn(place: Procession#Place, listener: QueryListener): PlannedJoin =
+    planned.plan.filter(_ => conf.isInBatch).fold(planned) { plan =>
+      progress.enter("turn")
+      listener.heldBack(place.await(plan.workNanos, plan.grid.cells.size))
+      val capacity = room.capacity
+      if (capacity.machines == planned.capacity.machines) planned
+      else PlannedJoin.of(block, reduced, statistics, capacity, conf)
     }
-    progress.enter(ExecutionState.AWAITING_TURN)
-    val forecast =
-      inputs.shares.transform((_, share) => (share * MultiwayJoinExecution.ForecastMargin * plan.tileBytes).toLong)
-    def exact = inputs.run(MapPass(plan.grid.routing, conf.blockRows, dryRun = true)).get.bytesByExecutor
-    request(forecast, isForecast = true).orElse(request(exact, isForecast = false)).get
-  }
 
-  /** The round is planned again if a machine has come or gone while it waited. */
-  private def forClusterAsItIs: PlannedJoin = {
-    val now = capacity
-    if (now.machines == planned.capacity.machines) planned else PlannedJoin.of(block, reduced, statistics, now, conf)
-  }
-
-  /** Runs the map stage, as a dry run if there is no grant. Returns None if some atom has no rows. */
-  private def map(planned: PlannedJoin, grant: Option[Grant]): Option[Ready] = {
+  /** Runs the map stage, as a dry run if there is no ticket. Returns None if some atom has no rows. */
+  private def map(planned: PlannedJoin, ticket: Option[Traffic#Ticket]): Option[Ready] = {
     if (planned.plan.isEmpty) progress.estimated(planned.estimates.empty, None)
     planned.plan.map { plan =>
-      progress.enter(ExecutionState.PACKING)
-      val sizing = new RoundSizing(runtime, conf, plan, planned.capacity)
-      val pass = MapPass(plan.grid.routing, conf.blockRows, dryRun = grant.isEmpty)
-      val mapped = inputs.run(pass).get
-      val tiles = mapped.bytesByExecutor
-      grant.foreach(_.round.mapped(RoundSizing.boxed(tiles), RoundSizing.boxed(sizing.spilled(tiles))))
-      val joinScheduler = sizing.joinScheduler(mapped.totals, grant.fold(sizing.tasks)(_.tasks), grant.map(_.round))
+      progress.enter("map")
+      val pass = MapPass(plan.grid.routing, conf.blockRows, dryRun = ticket.isEmpty)
+      val mapped = if (pass.dryRun) inputs.run(pass).get else write(pass, plan, planned.capacity)
+      val joinScheduler = room.place(plan, mapped.totals, planned.capacity, () => ticket.exists(_.hasRunConcurrently))
       val estimate = planned.estimates.of(plan, mapped.totals, joinScheduler.cellRows, joinScheduler.estimatedRows)
       progress.spreadOver(planned.capacity.machines)
       progress.estimated(estimate, Some(JoinLedger.of(joinScheduler)))
@@ -157,11 +131,36 @@ private[spark] final class MultiwayJoinExecution(
     }
   }
 
-  private def join(
-      ready: Ready,
-      totals: Option[GroupedOutput],
-      listener: QueryListener,
-      onClaim: Long => Unit): RDD[InternalRow] = {
+  /**
+   * Writes the tiles once the disks have room for them and for the cells. The plan's forecast is good enough where
+   * there is plenty. A round waits or is refused only on the exact size, which a dry run gives.
+   */
+  private def write(pass: MapPass, plan: GridPlan, capacity: ClusterCapacity): MapPassResult = {
+    def spilled(tiles: Map[String, Long]) = {
+      val executors = runtime.executorMemory.keySet
+      executors.map(_ -> (tiles.values.sum * room.spilledPerTileByte(plan, capacity) / executors.size).toLong).toMap
+    }
+    def needed(tiles: Map[String, Long]) = (tiles.toSeq ++ spilled(tiles)).groupMapReduce(_._1)(_._2)(_ + _)
+    val forecast =
+      inputs.shares.transform((_, share) => (share * MultiwayJoinExecution.ForecastMargin * plan.tileBytes).toLong)
+    val reservation = runtime.scratch.tryReserve(scope.root, needed(forecast)).getOrElse {
+      runtime.scratch.reserve(scope.root, needed(inputs.run(pass.copy(dryRun = true)).get.bytesByExecutor))
+    }
+    lease.onRelease(reservation.close())
+    val mapped = inputs.run(pass).get
+    reservation.mapped(mapped.bytesByExecutor, spilled(mapped.bytesByExecutor))
+    mapped
+  }
+
+  /** An executor with one core holds one cell at a time, so there the slots admit only what fits. */
+  private def admit(ticket: Traffic#Ticket, work: Ready): Unit = if (room.capacity.cores > 1) {
+    val memories = runtime.memoryForCells.values
+    val cellBytes = math.min(work.plan.cellBytes, memories.maxOption.getOrElse(0L))
+    val (cells, joinScheduler) = (work.plan.grid.cells.size, work.joinScheduler)
+    ticket.admit(() => cellBytes * math.min(cells, joinScheduler.openPartitions), memories.sum)
+  }
+
+  private def join(ready: Ready, totals: Option[GroupedOutput], onClaim: Long => Unit): RDD[InternalRow] = {
     val scanTask = inputs.scanTask(ready.pass)
     val descriptor = JoinTaskDescriptor(
       id,
@@ -175,14 +174,19 @@ private[spark] final class MultiwayJoinExecution(
       ready.mapped.bytes,
       conf.cellBytes.getOrElse(Long.MaxValue),
       conf.blockRows,
-      capacity.cores,
+      room.capacity.cores,
       if (conf.features.eager) Duration.Zero else MultiwayJoinExecution.AloneFor
     )
-    val outputs =
-      new MapOutputRegistry(runtime.membership, ready.joinScheduler, ready.mapped, inputs.scan.partitions, scanTask)
-    val handler = new TaskRequestHandler(ready.joinScheduler, runtime, outputs, descriptor, listener, onClaim)
+    val handler =
+      new TaskRequestHandler(
+        ready.joinScheduler,
+        runtime.scheduler,
+        ready.mapped,
+        inputs.scan.partitions,
+        scanTask,
+        descriptor,
+        onClaim)
     runtime.open(id, handler)
-    outputs.forgetLostExecutors()
     lease.onRelease(handler.dropped())
     new JoinRdd(inputs.scan, descriptor, ready.joinScheduler.partitions, handler)
   }

@@ -1,7 +1,7 @@
 package hypercube.spark.driver
 
 /** Is told of a query's rounds, estimates and waits as they happen. */
-private[spark] trait QueryListener {
+trait QueryListener {
 
   /** Charges the query for a round. */
   def follow(round: JoinProgress): Unit

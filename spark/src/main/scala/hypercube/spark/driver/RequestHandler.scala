@@ -8,7 +8,4 @@ import hypercube.spark.executor.DriverRequest
  */
 private[spark] trait RequestHandler {
   def answer(request: DriverRequest): Any
-
-  /** Is called on the thread of the [[ExecutorMembership]]. */
-  def executorLost(executor: String): Unit = ()
 }

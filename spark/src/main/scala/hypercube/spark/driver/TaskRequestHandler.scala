@@ -1,39 +1,62 @@
 package hypercube.spark.driver
 
-import scala.concurrent.ExecutionContext
-import scala.jdk.CollectionConverters._
-import scala.jdk.FutureConverters._
+import java.util.BitSet
 
-import hypercube.core.error.{CodedException, ErrorCode}
-import hypercube.core.schedule.slices.{JoinStageScheduler, SchedulerReply}
+import scala.collection.mutable
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.report.{JoinException, RetryBudgetExhaustedException}
+import hypercube.core.schedule.{JoinStageScheduler, SchedulerReply}
 import hypercube.spark.executor._
+import org.apache.spark.Partition
+import org.apache.spark.sql.hypercube.SparkSchedulerState
 
 /**
  * Answers the tasks of one round's join: what to do next, and where the map outputs are.
  *
+ * @param scanTask the map pass. Spark keeps its broadcast key filters only for as long as it is held here
  * @param onClaim is told of each request for work, and how long the slice before it waited for tiles
  */
 private final class TaskRequestHandler(
     joinScheduler: JoinStageScheduler,
-    runtime: DriverRuntime,
-    outputs: MapOutputRegistry,
+    scheduler: SparkSchedulerState,
+    mapped: MapPassResult,
+    partitions: Array[Partition],
+    scanTask: ScanTaskDescriptor,
     descriptor: JoinTaskDescriptor,
-    query: QueryListener,
     onClaim: Long => Unit)
     extends RequestHandler {
-  private val relay = new RemoteAttemptRelay(runtime, descriptor.round, query)
+  private var outputs = mapped.outputs.sortBy(_.server.executor).toArray
+  private var version = 0
+  private val lost = new BitSet
+
+  /** The splits that are being mapped again, with the task that does it. */
+  private val remapping = mutable.Map.empty[Int, Long]
+  private val remaps = mutable.Map.empty[Int, Int].withDefaultValue(0)
+  private var checkedNanos = System.nanoTime
 
   /** The last failure of a task. If failures use up the retry budget, this error says more than the exhaustion does. */
   @volatile private var failure: Option[Array[Byte]] = None
 
-  /** Once one task has found the retry budget spent, all are told so, and none goes on with a job that must fail. */
+  /**
+   * Once one task has found the retry budget spent, all are told so. Spark gives a job up only when a single partition
+   * has failed many times, and tasks that merely decline their work would put that off for ever.
+   */
   @volatile private var exhaustion: Option[SchedulerReply.Exhausted] = None
 
   override def answer(request: DriverRequest): Any = request match {
-    // Spark may retry a lost executor's task before the membership has told of that loss.
-    case next: DriverRequest.NextSlices if joinScheduler.isRetry(next.attempt) =>
-      runtime.membership.refresh().asScala.map(_ => assign(next))(ExecutionContext.global)
-    case next: DriverRequest.NextSlices => assign(next)
+    case DriverRequest.NextSlices(attempt, stage, held, most, fetchMillis) =>
+      exhaustion.getOrElse[SchedulerReply](joinScheduler.claim(attempt, held.map(Int.box).toSet.asJava)) match {
+        case exhausted: SchedulerReply.Exhausted =>
+          exhaustion = Some(exhausted)
+          refuse(exhausted.reason)
+        case answer =>
+          val leavesWork = answer.isInstanceOf[SchedulerReply.Done] && joinScheduler.hasUnattendedWork
+          if (leavesWork || answer.isInstanceOf[SchedulerReply.Decline]) scheduler.holdBack(stage, attempt.task)
+          onClaim(fetchMillis)
+          val isWork = answer.isInstanceOf[SchedulerReply.Work]
+          Assignment(answer, if (isWork) joinScheduler.extend(attempt, most - 1).asScala.toArray else Array.empty)
+      }
     case DriverRequest.Descriptor => descriptor
     case DriverRequest.Failed(attempt, cause) =>
       failure = cause.orElse(failure)
@@ -42,44 +65,79 @@ private final class TaskRequestHandler(
     case DriverRequest.Refetch(executor, rows, bytes) =>
       if (joinScheduler.refetch(executor, rows, bytes)) ()
       else refuse("Fetching damaged or broken-off blocks again would shuffle more than 1.5 times the estimate")
-    case locate: DriverRequest.Locate => outputs.locate(locate)
-    case DriverRequest.Remapped(again) => outputs.remapped(again)
-    case DriverRequest.ToRemoteAttempt(attempt, command) => relay.pass(attempt, command)
-    case DriverRequest.RemoteAttemptClosed(attempt, rows, bytes) => relay.closed(attempt, rows, bytes)
+    case locate: DriverRequest.Locate => this.locate(locate)
+    case DriverRequest.Remapped(again) => replace(again)
     case other => throw new IllegalArgumentException(s"$other is not for a round")
-  }
-
-  /** Recovery begins here. The executor's slices wait for other attempts, and its splits are mapped again. */
-  override def executorLost(executor: String): Unit = {
-    joinScheduler.executorLost()
-    outputs.forgetLostExecutors()
-    relay.executorLost(executor)
   }
 
   /** The run has ended, and the executors have deleted their outputs. */
   def dropped(): Unit = {
     joinScheduler.dropped()
-    outputs.dropped()
     failure = None
     exhaustion = None
-  }
-
-  private def assign(request: DriverRequest.NextSlices): Any = {
-    val attempt = request.attempt
-    exhaustion.getOrElse[SchedulerReply](joinScheduler.claim(attempt, request.held.map(Int.box).toSet.asJava)) match {
-      case exhausted: SchedulerReply.Exhausted =>
-        exhaustion = Some(exhausted)
-        refuse(exhausted.reason)
-      case reply =>
-        if (reply.isInstanceOf[SchedulerReply.Superfluous]) {
-          runtime.reschedule(attempt.task, "Another attempt has joined its slices")
-        }
-        onClaim(request.fetchMillis)
-        val isWork = reply.isInstanceOf[SchedulerReply.Work]
-        Assignment(reply, if (isWork) joinScheduler.extend(attempt, request.most - 1).asScala.toArray else Array.empty)
+    synchronized {
+      lose(_ => true)
+      remaps.clear()
     }
   }
 
   private def refuse(reason: String): FailureReply = FailureReply(
-    failure.getOrElse(MessageSerializer.write(new CodedException(ErrorCode.SLACK_EXHAUSTED, reason))))
+    failure.getOrElse(MessageSerializer.write(new RetryBudgetExhaustedException(reason))))
+
+  private def locate(request: DriverRequest.Locate): MapOutputLocations = synchronized {
+    for (output <- lose(output => request.lost.contains(output.id))) {
+      joinScheduler.note(
+        s"A map output on executor ${output.server.executor} is unreadable: ${request.lost(output.id)}")
+    }
+    if (System.nanoTime - checkedNanos > TaskRequestHandler.CheckNanos) {
+      checkedNanos = System.nanoTime
+      val alive = scheduler.executors
+      for ((executor, gone) <- lose(output => !alive(output.server.executor)).groupBy(_.server.executor)) {
+        joinScheduler.note(
+          s"Executor $executor is lost, and its ${gone.map(_.splits.length).sum} splits are mapped again")
+      }
+      val ended = scheduler.ended(remapping.values)
+      remapping.filterInPlace((_, task) => !ended(task))
+    }
+    request.wanted.and(lost)
+    val remap = request.wanted.stream.toArray.find(!remapping.contains(_)).map { split =>
+      remaps(split) += 1
+      if (remaps(split) > TaskRequestHandler.MaxRemaps) {
+        val reason = s"The output of split $split was lost ${remaps(split)} times. Run the query again."
+        throw new JoinException(JoinException.Code.WORKERS_LOST, reason)
+      }
+      remapping(split) = request.task
+      RemapCommand(split, MessageSerializer.write(partitions(split)), MessageSerializer.write(scanTask))
+    }
+    MapOutputLocations(version, Option.when(version != request.version)(outputs), remap)
+  }
+
+  private def replace(again: MapPassResult): Unit = synchronized {
+    val (split, digest) = again.digests.head
+    if (digest != mapped.digests(split)) {
+      throw new IllegalStateException(s"Split $split gave other rows when it was read again. Did an input change?")
+    }
+    if (lost.get(split)) {
+      lost.clear(split)
+      remapping -= split
+      outputs ++= again.outputs
+      version += 1
+    }
+  }
+
+  /** An output without rows cannot be lost. */
+  private def lose(isLost: MapOutput => Boolean): Seq[MapOutput] = {
+    val (gone, left) = outputs.partition(output => output.segments.nonEmpty && isLost(output))
+    if (gone.nonEmpty) {
+      gone.flatMap(_.splits).foreach(lost.set(_))
+      outputs = left
+      version += 1
+    }
+    gone.toSeq
+  }
+}
+
+private object TaskRequestHandler {
+  private val CheckNanos = 50L * 1000 * 1000
+  private val MaxRemaps = 16
 }

@@ -8,7 +8,7 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.Try
 
-import hypercube.core.schedule.slices.{SchedulerReply, TaskAttempt}
+import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.FetchManifest
 import org.apache.spark.sql.hypercube.ShuffleServer
 
@@ -26,9 +26,6 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
   private val heldGroups = mutable.Map.empty[Int, HeldGroup]
   @volatile private var located = MapOutputLocations(-1, Some(Array.empty), None)
   @volatile private var dropped = false
-
-  /** That of the round's tasks, once one has run here. A session's own functions may be known to no other. */
-  @volatile private[executor] var classLoader: ClassLoader = runtime.loader
 
   private[executor] def buffers: ShuffleBuffers = runtime.buffers
 
@@ -49,15 +46,9 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
 
   private[executor] def outputs: Array[MapOutput] = located.outputs.get
 
-  /** Brings the outputs up to date, after telling the driver which could not be read, and why. */
-  private[executor] def locate(lost: Map[String, String]): Unit = locate(lost, None)
-
-  /** Brings the outputs up to date, and perhaps has the attempt take on one of the wanted splits. */
-  private[executor] def offerToRemap(attempt: TaskAttempt, wanted: BitSet): Option[RemapCommand] =
-    locate(Map.empty, Some(attempt -> wanted))
-
-  private def locate(lost: Map[String, String], offer: Option[(TaskAttempt, BitSet)]): Option[RemapCommand] = {
-    val answer = runtime.ask[MapOutputLocations](id, DriverRequest.Locate(located.version, lost, offer))
+  /** Brings the outputs up to date, and perhaps takes on one of the wanted splits. */
+  private[executor] def locate(task: Long, lost: Map[String, String], wanted: BitSet): Option[RemapCommand] = {
+    val answer = runtime.ask[MapOutputLocations](id, DriverRequest.Locate(task, located.version, lost, wanted))
     memos.synchronized(if (answer.version > located.version) located = answer.copy(remap = None))
     answer.remap
   }
@@ -66,12 +57,12 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
    * Asks for up to `most` slices, leaves the fetch group of the last, and enters that of the next. It is all one step, so
    * that the driver always knows what is held here, and its count of shuffled rows is exact.
    */
-  private[executor] def claim(attempt: TaskAttempt, last: Option[Int], most: Int, fetchMillis: Long)(
+  private[executor] def claim(attempt: TaskAttempt, stage: Int, last: Option[Int], most: Int, fetchMillis: Long)(
       open: FetchManifest => TileFetcher): (Assignment, Option[TileFetcher]) =
     synchronized {
       val answer =
         runtime
-          .ask[Assignment](id, DriverRequest.NextSlices(attempt, heldGroups.keys.toArray, most, fetchMillis))
+          .ask[Assignment](id, DriverRequest.NextSlices(attempt, stage, heldGroups.keys.toArray, most, fetchMillis))
       val next = PartialFunction.condOpt(answer.reply) { case work: SchedulerReply.Work =>
         val held = heldGroups.getOrElseUpdate(work.group, new HeldGroup(open(work.manifest)))
         held.users += 1

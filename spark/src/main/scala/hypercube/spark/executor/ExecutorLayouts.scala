@@ -9,16 +9,14 @@ import scala.jdk.FutureConverters._
 import scala.util.{Success, Try}
 
 import hypercube.core.exchange.{ByteWriter, PriorityThreadPool}
-import hypercube.core.layout.LayoutStorage
-import hypercube.core.reduce.ReducerWarmUp
 import hypercube.core.shuffle.MemoryBudget
 import hypercube.core.tile.{ColumnarRows, TileBlockWriter}
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.SparkEnv
-import org.apache.spark.sql.hypercube.PeerAddress
+import org.apache.spark.sql.hypercube.{PeerAddress, PeerEndpoint}
 
 /**
- * The layouts that this executor is a member of. Each building of a layout, its
+ * The layouts that this executor is a member of, and its connections to other executors. Each building of a layout, its
  * generation, has a number, and every command and message names it.
  */
 private final class ExecutorLayouts(
@@ -27,18 +25,9 @@ private final class ExecutorLayouts(
     memory: MemoryBudget,
     threads: ThreadFactory) {
   private val members = new ConcurrentHashMap[Int, LayoutMember]().asScala
+  private var endpoint: Option[PeerEndpoint] = None
   private val unreachable = new ConcurrentHashMap[PeerAddress, Deadline]().asScala
   private val pool = new PriorityThreadPool(runtime.cores, threads)
-
-  /** Completes with what stops the warm-up, or with nothing if a layout came first. There is at most one in a JVM's life. */
-  private val warming = new CompletableFuture[Option[ReducerWarmUp]]
-
-  /** Has the JVM compile the code for layouts and reductions, on a few threads. It ends when a real layout comes. */
-  def warmUp(): Unit = if (!warming.isDone) {
-    val few = new PriorityThreadPool(runtime.cores.min(ExecutorLayouts.WarmingThreads), threads)
-    val own = new ReducerWarmUp(new LayoutStorage(new LayoutSpace(memory, runtime.storage)), few)
-    if (warming.complete(Some(own))) own.start().whenComplete((_, _) => few.close()) else few.close()
-  }
 
   /** Commands take effect in the order in which they come. */
   def handle(generation: Int, command: LayoutCommand): Future[Array[Byte]] =
@@ -69,7 +58,7 @@ private final class ExecutorLayouts(
     if (member.executor == env.executorId) CompletableFuture.completedFuture(set).thenApply(pack(_, shards))
     else if (unreachable.get(member).exists(_.hasTimeLeft())) relayed(set, shards)
     else {
-      val direct = runtime.peers.ask(member, set.generation, isRequest = true, MessageSerializer.write((set, shards)))
+      val direct = peers.ask(member, set.generation, isRequest = true, MessageSerializer.write((set, shards)))
       direct.exceptionallyCompose { _ =>
         unreachable.filterInPlace((_, until) => until.hasTimeLeft())
         unreachable(member) = ExecutorLayouts.RelayTime.fromNow
@@ -79,21 +68,20 @@ private final class ExecutorLayouts(
 
   def close(): Unit = {
     members.values.foreach(_.close())
+    synchronized(endpoint).foreach(_.close())
     pool.close()
   }
 
   private def start(generation: Int, command: LayoutCommand): Future[Any] = command match {
     case LayoutCommand.Listen =>
-      Future(if (env.executorId == "driver") PeerAddress(env.executorId, "", 0) else runtime.peers.address)(
+      Future(if (env.executorId == "driver") PeerAddress(env.executorId, "", 0) else peers.address)(
         runtime.waitingThreads)
     case open: LayoutCommand.Open =>
-      warming.complete(None)
-      warming.join().foreach(_.stop())
       val member = new LayoutMember(
         open,
         pool,
         new LayoutSpace(memory.capped(open.heapBytes), runtime.storage),
-        runtime.peers.ask(_, generation, isRequest = false, _))
+        peers.ask(_, generation, isRequest = false, _))
       members(generation) = member
       member.exchange.broken.whenCompleteAsync(
         (_, failure) => if (members.contains(generation)) reportBroken(generation, member, failure),
@@ -119,9 +107,22 @@ private final class ExecutorLayouts(
     runtime.ask[Any](generation, DriverRequest.LayoutBroken(reason, cutOff(member)))
   }
 
-  /** Takes a message of another member's exchange. */
-  def receive(generation: Int, message: Array[Byte]): Future[Array[Byte]] =
-    Future.fromTry(Try(members(generation).receive(message).thenApply(_ => Array.emptyByteArray).asScala)).flatten
+  private def peers: PeerEndpoint = synchronized {
+    endpoint = endpoint.orElse(Some(new PeerEndpoint(env, answer)))
+    endpoint.get
+  }
+
+  private def answer(generation: Int, isRequest: Boolean, message: Array[Byte]): Future[Array[Byte]] =
+    if (isRequest) {
+      Future((pack _).tupled(MessageSerializer.read[(SurvivorSet, Array[Int])](message)))(runtime.waitingThreads)
+    } else {
+      Future.fromTry(Try {
+        val exchange = members(generation).exchange
+        // The rest of a message that fails here is lost, and those who wait for it must be told.
+        Try(exchange.receive(message)).failed.foreach(exchange.close)
+        Array.emptyByteArray
+      })
+    }
 
   /** One shard at a time, so that the driver holds little. */
   private def relayed(set: SurvivorSet, shards: Array[Int]): CompletableFuture[Array[Byte]] =
@@ -129,7 +130,7 @@ private final class ExecutorLayouts(
       () => shards.flatMap(shard => runtime.ask[Array[Byte]](set.generation, DriverRequest.RelaySurvivors(set, shard))),
       runtime.waitingThreads)
 
-  def pack(set: SurvivorSet, shards: Array[Int]): Array[Byte] = {
+  private def pack(set: SurvivorSet, shards: Array[Int]): Array[Byte] = {
     val (writer, blocks, columns) = (new TileBlockWriter, new ByteWriter, set.columns.indices.toArray)
     for (shard <- shards; rows <- members(set.generation).survivors(set, shard)) {
       blocks.append(writer.write(shard, rows, columns, Array.range(0, rows.size), new Array(rows.size), 0, rows.size))
@@ -139,7 +140,6 @@ private final class ExecutorLayouts(
 }
 
 private object ExecutorLayouts {
-  private val WarmingThreads = 4
 
   /** For so long after a fetch has failed, no task waits for that member's silence again. */
   private val RelayTime = 1.minute

@@ -9,7 +9,7 @@ import scala.jdk.CollectionConverters._
 import hypercube.core.shuffle.MemoryBudget
 import hypercube.core.tile.ColumnarRows
 import org.apache.spark.SparkEnv
-import org.apache.spark.sql.hypercube.{ExecutorStorage, PeerEndpoint, RpcEndpoints, ShuffleFiles}
+import org.apache.spark.sql.hypercube.{ExecutorStorage, RpcEndpoints, ShuffleFiles}
 
 /** The engine's state and services on one executor. It is created by the first task that needs it. */
 final class ExecutorRuntime private (private val env: SparkEnv) {
@@ -23,9 +23,9 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
   private val passes = new AtomicInteger
   private val cache = new SplitCache(storage)
   private val rounds = new ConcurrentHashMap[Int, ExecutorJoinState]().asScala
-  private[executor] val loader = Thread.currentThread.getContextClassLoader
+  private val loader = Thread.currentThread.getContextClassLoader
   private[executor] val cores = env.conf.getInt("spark.executor.cores", Runtime.getRuntime.availableProcessors)
-  private val passThreads = ExecutionContext.fromExecutorService(Executors.newFixedThreadPool(cores, daemons("map")))
+  private val passThreads = ExecutionContext.fromExecutorService(Executors.newFixedThreadPool(cores, daemons("pass")))
 
   /** Threads for work that mostly waits, such as connecting. */
   private[executor] val waitingThreads =
@@ -47,15 +47,12 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     managed.capped(ExecutorRuntime.layoutBytes(ExecutorStorage.poolBytes(env))),
     daemons("layout"))
 
-  private val remoteAttempts = new RemoteAttempts(this)
-  private var peerEndpoint: Option[PeerEndpoint] = None
-
   /** It takes commands as soon as it exists, so it comes last. */
   private val rpc = new RpcEndpoints.Executor(env, command => handle(MessageSerializer.read[ExecutorCommand](command)))
 
   /** Runs a pass over one split, in a task that can scan it. */
   def run(scanTask: ScanTaskDescriptor, split: Int, scan: Iterator[ColumnarRows]): PassResult = {
-    val reader = new ChunkReader(scanTask, roundOfTask(scanTask.round), cache, layouts)
+    val reader = new ChunkReader(scanTask, round(scanTask.round), cache, layouts)
     val chunks = reader.cached(split).getOrElse(reader.scanned(split, scan))
     val result = scanTask.pass.run(scanTask, round(scanTask.round), Iterator(split -> chunks))
     PassResult(env.executorId, Array(split), reader.isKept(split), Some(result))
@@ -75,22 +72,9 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
 
   private[executor] def round(id: Int): ExecutorJoinState = rounds.getOrElseUpdate(id, new ExecutorJoinState(id, this))
 
-  /** As [[round]], on a task's own thread. */
-  private[executor] def roundOfTask(id: Int): ExecutorJoinState = {
-    val state = round(id)
-    state.classLoader = Thread.currentThread.getContextClassLoader
-    state
-  }
-
-  /** The connections to other executors. The port is opened when it is first needed. */
-  private[executor] def peers: PeerEndpoint = synchronized {
-    peerEndpoint = peerEndpoint.orElse(Some(new PeerEndpoint(env, answerPeer)))
-    peerEndpoint.get
-  }
-
   private[spark] def ask[T](round: Int, request: DriverRequest): T =
     MessageSerializer.read[Any](rpc.ask(MessageSerializer.write((round, request)))) match {
-      case FailureReply(cause) => throw RemoteFailure.mark(MessageSerializer.read[Throwable](cause), "the driver")
+      case FailureReply(cause) => throw MessageSerializer.read[Throwable](cause)
       case answer => answer.asInstanceOf[T]
     }
 
@@ -103,25 +87,10 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
       Future { cacheIds.foreach(cache.evict); Array.emptyByteArray }(waitingThreads)
     case ExecutorCommand.Drop(id) =>
       val dropped = rounds.remove(id)
-      remoteAttempts.drop(id)
       Future { dropped.foreach(_.drop()); Array.emptyByteArray }(waitingThreads)
     case ExecutorCommand.ForLayout(generation, own) => layouts.handle(generation, own)
-    case ExecutorCommand.ForRemoteAttempt(id, attempt, own) =>
-      remoteAttempts.handle(id, attempt, own).map(MessageSerializer.write)(ExecutionContext.parasitic)
-    case ExecutorCommand.Measure =>
-      Future(MessageSerializer.write((storage.freeSpace, LoadMeter.read())))(waitingThreads)
-    case ExecutorCommand.MeasureCpu => Future.successful(MessageSerializer.write(ProcessCpu.now()))
-    case ExecutorCommand.WarmUp => Future { layouts.warmUp(); Array.emptyByteArray }(waitingThreads)
+    case ExecutorCommand.MeasureDisk => Future(MessageSerializer.write(storage.freeSpace))(waitingThreads)
   }
-
-  private def answerPeer(generation: Int, isRequest: Boolean, message: Array[Byte]): Future[Array[Byte]] =
-    if (!isRequest) layouts.receive(generation, message)
-    else
-      Future(MessageSerializer.read[Any](message) match {
-        case command: ExecutorCommand.ForRemoteAttempt => handle(command)
-        case (set: SurvivorSet, shards: Array[Int]) => Future.successful(layouts.pack(set, shards))
-        case other => throw new IllegalArgumentException(s"$other is not for another executor to ask")
-      })(waitingThreads).flatten
 
   /** Rows that are already in memory need no task, whose launch would cost more than most passes do. */
   private def runCached(state: ExecutorJoinState, taskBytes: Array[Byte], splits: Array[Int]): Future[Array[Byte]] = {
@@ -160,7 +129,6 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
 
   private def close(): Unit = {
     layouts.close()
-    synchronized(peerEndpoint).foreach(_.close())
     Seq(passThreads, waitingThreads).foreach(_.shutdownNow())
   }
 }

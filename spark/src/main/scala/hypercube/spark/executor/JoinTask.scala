@@ -1,20 +1,20 @@
 package hypercube.spark.executor
 
 import scala.annotation.tailrec
-import scala.concurrent.duration._
-import scala.util.{Success, Try}
+import scala.concurrent.duration.FiniteDuration
+import scala.util.Try
 
-import hypercube.core.error.{CodedException, ErrorCode}
 import hypercube.core.join.JoinOrder
 import hypercube.core.query.JoinQuery
-import hypercube.core.schedule.slices.TaskAttempt
-import hypercube.core.shuffle.TileSchema
+import hypercube.core.schedule.{RunPacer, SchedulerReply, TaskAttempt}
+import hypercube.core.shuffle.{FetchManifest, TileBuffer, TileSchema}
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.recognise.{GroupedOutput, TupleExpressions}
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.execution.SQLExecution
+import org.apache.spark.sql.hypercube.SparkSchedulerState
 
 /**
  * What every task of a round's join needs.
@@ -40,56 +40,77 @@ final case class JoinTaskDescriptor(
     cores: Int,
     aloneFor: FiniteDuration)
 
-/**
- * One task of the join: the tuples of whichever slices the scheduler gives it.
- *
- * The task first asks for work on its own executor. If the scheduler needs it on another, it makes a remote attempt
- * there, and gives that attempt's rows as its own. So it does not matter where Spark has started it.
- */
+/** One task of the join: the tuples of whichever slices the scheduler gives it, one run after another. */
 final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], index: Int, task: TaskContext)
     extends Iterator[InternalRow] {
   private val runtime = ExecutorRuntime.here
-  private val round = runtime.roundOfTask(descriptor.round)
-  private val here = round.server.executor
-  private lazy val movesUntil = JoinTask.LongestMove.fromNow
+  private val round = runtime.round(descriptor.round)
+  private val attempt =
+    new TaskAttempt(
+      index,
+      task.taskAttemptId(),
+      round.server.executor,
+      JoinTask.reader(task, descriptor.execution),
+      runtime.serials.incrementAndGet())
 
-  private var output: AttemptOutput = local(mayMove = true)
+  private val joiner = new ParallelSliceJoiner(
+    descriptor,
+    () => runtime.ask[JoinTaskDescriptor](round.id, DriverRequest.Descriptor),
+    runtime,
+    task)
+  private val pace = new RunPacer
+
+  private var group: Option[Int] = None
+  private var rows: Iterator[InternalRow] = Iterator.empty
+  private var fetchMillis = 0L
   private var done = false
   private var failure: Option[Throwable] = None
 
   task.addTaskFailureListener((_, cause) => failure = Some(cause))
   task.addTaskCompletionListener[Unit](_ => finish())
 
-  @tailrec override def hasNext: Boolean = output.hasNext || (output.movedTo match {
-    case Some(executor) =>
-      moveTo(executor)
-      hasNext
-    case None =>
-      done = true
-      false
-  })
+  override def hasNext: Boolean = {
+    SparkSchedulerState.stopIfKilled(task)
+    while (!done && !rows.hasNext) nextRun()
+    !done
+  }
 
-  override def next(): InternalRow = if (hasNext) output.next() else throw new NoSuchElementException
+  override def next(): InternalRow = if (hasNext) rows.next() else throw new NoSuchElementException
 
-  /** If that executor cannot be reached, the task asks the scheduler again, which may by then know that it is lost. */
-  private def moveTo(executor: String): Unit =
-    if (executor == here) output = local(movesUntil.hasTimeLeft())
-    else {
-      val remote = new RemoteAttemptReader(round.id, attemptOn(executor, movesUntil.hasTimeLeft()), task, remap)
-      output = remote
-      val started = remote.start()
-      if (started != Success(true)) {
-        abandon()
-        if (started.isFailure) Thread.sleep(JoinTask.PauseMillis)
-        output = local(started.isFailure && movesUntil.hasTimeLeft())
-      }
+  @tailrec private def nextRun(): Unit = {
+    endRun()
+    SparkSchedulerState.stopIfKilled(task)
+    runtime.yieldToPasses()
+    val most = math.max(pace.nextLength(System.nanoTime), 1 + joiner.idleCores)
+    val (assignment, fetcher) = round.claim(attempt, task.stageId(), group, most, fetchMillis)(open)
+    fetchMillis = 0
+    moveTo(PartialFunction.condOpt(assignment.reply) { case work: SchedulerReply.Work => work.group })
+    assignment.reply match {
+      case work: SchedulerReply.Work =>
+        val start = System.nanoTime
+        fetcher.get.await(task, remap)
+        fetchMillis = (System.nanoTime - start) / 1000000
+        val slices = work.slice +: assignment.more
+        pace.begin(slices.length, System.nanoTime)
+        rows = joiner.rows(fetcher.get.buffer, slices.toSeq)
+      case pause: SchedulerReply.Wait =>
+        Thread.sleep(pause.millis)
+        nextRun()
+      case _: SchedulerReply.Done => done = true
+      case _: SchedulerReply.Decline =>
+        SparkSchedulerState.decline(task)
+      case other => throw new IllegalStateException(s"$attempt may not go on: $other")
     }
+  }
 
-  private def local(mayMove: Boolean) = new LocalAttempt(descriptor, attemptOn(here, mayMove), task, remap)
-
-  private def attemptOn(executor: String, mayMove: Boolean): TaskAttempt = {
-    val reader = JoinTask.reader(task, descriptor.execution)
-    new TaskAttempt(index, task.taskAttemptId(), here, executor, reader, runtime.serials.incrementAndGet(), mayMove)
+  private def open(manifest: FetchManifest): TileFetcher = {
+    val buffer =
+      new TileBuffer(
+        manifest,
+        descriptor.schemas,
+        runtime.memory.capped(descriptor.cellBytes),
+        () => runtime.storage.scratchFile())
+    new TileFetcher(buffer, runtime, round, descriptor.splits, manifest.bytes.toDouble / descriptor.mappedBytes)
   }
 
   private def remap(command: RemapCommand): Unit = {
@@ -101,35 +122,35 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
     runtime.ask[Any](round.id, DriverRequest.Remapped(passResult.result.get.asInstanceOf[MapPassResult]))
   }
 
+  private def endRun(): Unit = {
+    joiner.endRun()
+    rows = Iterator.empty
+  }
+
+  private def moveTo(next: Option[Int]): Unit = {
+    runtime.joiningThreads.addAndGet(next.size - group.size)
+    group = next
+  }
+
   private def finish(): Unit = if (!done) {
-    if (task.isFailed() || task.isInterrupted()) abandon() else stopEarly()
-  }
-
-  private def abandon(): Unit = {
-    val cause = failure.filter(_ => output.isAtWork)
-    output.abandon(task.isInterrupted())
-    // If this does not get through, the driver finds out when the task has ended.
-    Try(runtime.ask[Any](round.id, DriverRequest.Failed(output.attempt, cause.map(MessageSerializer.write))))
-  }
-
-  private def stopEarly(): Unit = {
-    output.stop()
-    if (!runtime.ask[Boolean](round.id, DriverRequest.StoppedEarly(output.attempt))) {
-      val reason = s"Executor ${output.attempt.executor} was lost, and the rows that it gave will be joined again."
-      throw new CodedException(ErrorCode.WORKERS_LOST, reason)
+    val last = group
+    moveTo(None)
+    endRun()
+    if (task.isFailed() || task.isInterrupted()) {
+      val worked = last.isDefined
+      last.foreach(round.abandon(_, task.isInterrupted()))
+      // If this does not get through, the driver finds out from the scheduler.
+      Try(
+        runtime
+          .ask[Any](round.id, DriverRequest.Failed(attempt, failure.filter(_ => worked).map(MessageSerializer.write))))
+    } else {
+      last.foreach(round.leave)
+      runtime.ask[Any](round.id, DriverRequest.StoppedEarly(attempt))
     }
   }
 }
 
 private object JoinTask {
-
-  /**
-   * Waiting for the right executor costs time, but joining on the wrong one may exhaust the retry budget and fail the
-   * query. So this limit is long, and only serves to prevent a deadlock.
-   */
-  private val LongestMove = 10.minutes
-
-  private val PauseMillis = 50L
 
   /**
    * Identifies who reads the output, and is equal for a task and any task that redoes it. The round's own query reads

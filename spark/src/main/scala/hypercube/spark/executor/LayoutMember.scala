@@ -4,9 +4,8 @@ import java.util.concurrent.{CancellationException, CompletableFuture, Concurren
 import java.util.function.Consumer
 
 import scala.jdk.CollectionConverters._
-import scala.util.control.NonFatal
 
-import hypercube.core.exchange.{PeerExchange, PriorityThreadPool, RelayGrid}
+import hypercube.core.exchange.{PeerExchange, PriorityThreadPool}
 import hypercube.core.layout.{LayoutBuilder, LayoutStorage, LocalLayout, ShardAssignment}
 import hypercube.core.reduce.{ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.ColumnarRows
@@ -27,7 +26,7 @@ private final class LayoutMember(
     space: LayoutSpace,
     send: (PeerAddress, Array[Byte]) => CompletableFuture[_])
     extends PeerExchange.Host {
-  val exchange = new PeerExchange(open.self, RelayGrid.of(open.members.size), this)
+  val exchange = new PeerExchange(open.self, open.members.size, this)
 
   private val storage = new LayoutStorage(space)
   private val added = new ConcurrentHashMap[Int, LayoutMember.AddedTable]().asScala
@@ -42,21 +41,12 @@ private final class LayoutMember(
       unreachable = if (failure != null) Some(open.members(peer)) else unreachable.filter(_ != open.members(peer))
     }
 
-  /** The rest of a message that fails here is lost, and those who wait for it must be told. */
-  def receive(message: Array[Byte]): CompletableFuture[Void] =
-    try exchange.receive(message)
-    catch {
-      case NonFatal(failure) =>
-        exchange.close(failure)
-        CompletableFuture.completedFuture(null)
-    }
-
   /** A reduction that fails on one member is released on all, since they would wait for that one for ever. */
   override def hear(notice: Array[Byte]): Unit = MessageSerializer.read[LayoutCommand](notice) match {
-    case LayoutCommand.Reduce(id, plan, addedTables, urgency) =>
+    case LayoutCommand.Reduce(id, plan, addedTables) =>
       val tables = addedTables.flatMap(added.get).flatMap(_.layout)
       val outcome =
-        if (tables.size == addedTables.size) reducer.join().reduce(id, plan, tables.asJava, urgency)
+        if (tables.size == addedTables.size) reducer.join().reduce(id, plan, tables.asJava)
         else CompletableFuture.failedFuture[ReductionResult](new NoSuchElementException("A table has been dropped"))
       outcome.whenComplete { (_, thrown) =>
         for (failure <- Option(thrown).map(ExceptionUtils.getRootCause)

@@ -1,6 +1,5 @@
 package hypercube.spark.executor
 
-import hypercube.core.exchange.Urgency
 import hypercube.core.layout.{KeySelection, LayoutSpec, LocalLayout}
 import hypercube.core.reduce.ReductionPlan
 import hypercube.spark.codegen.SessionSettings
@@ -37,7 +36,7 @@ object LayoutCommand {
    *
    * @param addedTables those that the plan numbers on from the layout's own
    */
-  final case class Reduce(id: Long, plan: ReductionPlan, addedTables: Seq[Int], urgency: Urgency) extends LayoutCommand
+  final case class Reduce(id: Long, plan: ReductionPlan, addedTables: Seq[Int]) extends LayoutCommand
 
   /** Goes to the member that was told to reduce, which tells the others. */
   final case class Release(id: Long, reason: String) extends LayoutCommand

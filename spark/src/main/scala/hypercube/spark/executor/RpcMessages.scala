@@ -5,7 +5,7 @@ import java.util.BitSet
 
 import scala.util.Using
 
-import hypercube.core.schedule.slices.{SchedulerReply, TaskAttempt}
+import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.Slice
 import org.apache.spark.sql.hypercube.ShuffleServer
 
@@ -21,25 +21,14 @@ object DriverRequest {
    * Asks the join's scheduler for up to `most` slices, and is answered by an [[Assignment]]. `fetchMillis` is how long
    * the attempt's last slices waited for their tiles.
    */
-  final case class NextSlices(attempt: TaskAttempt, held: Array[Int], most: Int, fetchMillis: Long)
+  final case class NextSlices(attempt: TaskAttempt, stage: Int, held: Array[Int], most: Int, fetchMillis: Long)
       extends DriverRequest
-
-  /** Bears the id of a leased RDD in place of a round's number. Answered once the task may read the leased data. */
-  final case class ClaimLease(task: Long) extends DriverRequest
 
   /** Asks for a fresh copy of the [[JoinTaskDescriptor]]. */
   case object Descriptor extends DriverRequest
 
   final case class Failed(attempt: TaskAttempt, cause: Option[Array[Byte]]) extends DriverRequest
-
-  /** Answered with whether the task's output may stand. */
   final case class StoppedEarly(attempt: TaskAttempt) extends DriverRequest
-
-  /** Answered with the serialised answer of the executor that joins for the task. */
-  final case class ToRemoteAttempt(attempt: TaskAttempt, command: RemoteAttemptCommand) extends DriverRequest
-
-  /** The task reads no more from a remote attempt, and has read so much. */
-  final case class RemoteAttemptClosed(attempt: TaskAttempt, rows: Long, bytes: Long) extends DriverRequest
 
   /** Answered with the serialised failure to throw, if the rows cannot be afforded. */
   final case class Refetch(executor: String, rows: Long, bytes: Long) extends DriverRequest
@@ -48,10 +37,9 @@ object DriverRequest {
    * Answered with [[MapOutputLocations]].
    *
    * @param lost outputs that could not be read, and why
-   * @param offer an attempt, and the splits that it is willing to map again
+   * @param wanted splits that the task is willing to map again
    */
-  final case class Locate(version: Int, lost: Map[String, String], offer: Option[(TaskAttempt, BitSet)])
-      extends DriverRequest
+  final case class Locate(task: Long, version: Int, lost: Map[String, String], wanted: BitSet) extends DriverRequest
   final case class Remapped(mapped: MapPassResult) extends DriverRequest
 
   /** A member's exchange has failed. `cutOff` has the two ends of the link that did, if one did. */
@@ -72,8 +60,8 @@ object DriverRequest {
   final case class CellFetched(bytes: Long) extends DriverRequest
   final case class CellFailed(reader: Long, cause: Array[Byte], isInTheData: Boolean) extends DriverRequest
 
-  /** Asks leave for an executor to hold a broadcast block's small inputs. If it may not, the task is killed. */
-  final case class ChargeBroadcast(executor: String, task: Long) extends DriverRequest
+  /** Asks leave for an executor to hold a broadcast block's small inputs. Answered with whether it may. */
+  final case class ChargeBroadcast(executor: String, stage: Int, task: Long) extends DriverRequest
 }
 
 /**
@@ -106,18 +94,8 @@ object ExecutorCommand {
 
   final case class ForLayout(generation: Int, command: LayoutCommand) extends ExecutorCommand
 
-  /** Comes from the driver, or straight from the attempt's task. */
-  final case class ForRemoteAttempt(round: Int, attempt: TaskAttempt, command: RemoteAttemptCommand)
-      extends ExecutorCommand
-
-  /** Answered with the executor's free scratch space and its [[CpuLoad]]. */
-  case object Measure extends ExecutorCommand
-
-  /** Answered with [[ProcessCpu]]. */
-  case object MeasureCpu extends ExecutorCommand
-
-  /** Says that a layout will be built soon. */
-  case object WarmUp extends ExecutorCommand
+  /** Answered with the executor's free scratch space. */
+  case object MeasureDisk extends ExecutorCommand
 }
 
 /**

@@ -28,7 +28,7 @@ final case class CellAccount(ledger: Int, execution: Option[String], rows: Long)
     val reader = JoinTask.reader(task, execution)
     runtime.ask[Any](ledger, DriverRequest.ChargeSurvivors(rows, reader))
     task.addTaskFailureListener { (_: TaskContext, cause: Throwable) =>
-      val isInTheData = InputEvaluationException.isAmongCauses(cause)
+      val isInTheData = InputEvaluationException.unapply(cause)
       Try(runtime.ask[Any](ledger, DriverRequest.CellFailed(reader, MessageSerializer.write(cause), isInTheData)))
       ()
     }

@@ -7,7 +7,6 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
-import hypercube.core.schedule.slices.TaskAttempt
 import hypercube.core.shuffle.TileBuffer
 import hypercube.core.tile.{CorruptBlockException, TileBlock}
 import org.apache.spark.TaskContext
@@ -35,9 +34,9 @@ private final class TileFetcher(
 
   def isCorrupt: Boolean = corrupt
 
-  def await(task: TaskContext, attempt: TaskAttempt, remap: RemapCommand => Unit): Unit = while (!isComplete) {
+  def await(task: TaskContext, remap: RemapCommand => Unit): Unit = while (!isComplete(task)) {
     SparkSchedulerState.stopIfKilled(task)
-    if (!runtime.buffers.lend(fetchBatch(task, _))) awaitOutputs(attempt, remap)
+    if (!runtime.buffers.lend(fetchBatch(task, _))) awaitOutputs(task, remap)
   }
 
   /** False if there is nothing to fetch for now. */
@@ -55,19 +54,19 @@ private final class TileFetcher(
     batch.nonEmpty
   }
 
-  private def awaitOutputs(attempt: TaskAttempt, remap: RemapCommand => Unit): Unit = {
+  private def awaitOutputs(task: TaskContext, remap: RemapCommand => Unit): Unit = {
     if (missing.isEmpty) {
       synchronized(if (!underWay.isEmpty) wait(TileFetcher.PollMillis))
     } else {
       val known = round.outputs
-      round.offerToRemap(attempt, missing) match {
+      round.locate(task.taskAttemptId(), Map.empty, missing) match {
         case Some(command) => remap(command)
         case None => if (round.outputs eq known) Thread.sleep(TileFetcher.PollMillis)
       }
     }
   }
 
-  private def isComplete: Boolean =
+  private def isComplete(task: TaskContext): Boolean =
     try
       synchronized {
         if (!verified && arrived.cardinality == splits) {
@@ -79,7 +78,7 @@ private final class TileFetcher(
     catch {
       case mismatch: CorruptBlockException =>
         corrupt = true
-        round.locate(round.outputs.map(_.id -> mismatch.getMessage).toMap)
+        round.locate(task.taskAttemptId(), round.outputs.map(_.id -> mismatch.getMessage).toMap, new BitSet)
         throw mismatch
     }
 
@@ -184,14 +183,14 @@ private final class TileFetcher(
 
     /** A frozen mapper sends no error, so the driver is asked whether it is still worth waiting for. */
     private def giveUpOnLost(): Unit = {
-      round.locate(Map.empty)
+      round.locate(task.taskAttemptId(), Map.empty, new BitSet)
       val current = round.outputs.map(_.id).toSet
       pending.values.filterNot(open => current(open.output.id)).toSeq.foreach(discard(_, None))
     }
 
     private def discard(open: Pending, cause: Option[Throwable]): Unit = {
       pending -= open.output.id
-      cause.foreach(why => round.locate(Map(open.output.id -> why.toString)))
+      cause.foreach(why => round.locate(task.taskAttemptId(), Map(open.output.id -> why.toString), new BitSet))
       if (open.bytes > 0) {
         val rows = math.ceil(open.bytes.toDouble * buffer.manifest.rows / buffer.manifest.bytes).toLong
         runtime.ask[Any](round.id, DriverRequest.Refetch(round.server.executor, rows, open.bytes))

@@ -1,12 +1,13 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.recognise.{OptimizerBarrier, Subplans}
+import hypercube.spark.recognise.OptimizerBarrier
 import hypercube.spark.rules.RecogniseMultiJoins
 import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery, SubqueryExpression}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, PLAN_EXPRESSION, SORT}
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
  * Keeps a subquery in a SELECT list from coming between a LIMIT and its sort.
@@ -34,8 +35,8 @@ private final class KeepSubqueriesAboveLimit(session: SparkSession) extends Rule
   /** Puts a barrier on the topmost limits. Spark could not decorrelate one that lay above an outer reference. */
   private def barred(rows: LogicalPlan): LogicalPlan = rows match {
     case _: OptimizerBarrier => rows
-    case _ if !rows.containsAnyPattern(SORT, CTE) || Subplans.isCached(session, rows) => rows
-    case _: GlobalLimit | _: Offset if !Subplans.readsOuterRows(rows) => OptimizerBarrier(rows)
+    case _ if !rows.containsAnyPattern(SORT, CTE) || PlanInternals.isCached(session, rows) => rows
+    case _: GlobalLimit | _: Offset if !PlanInternals.readsOuterRows(rows) => OptimizerBarrier(rows)
     case _ => rows.mapChildren(barred)
   }
 }

@@ -5,7 +5,7 @@ import hypercube.spark.recognise.PlanOptimizerBarriers
 import hypercube.spark.rules.{KeepOrderUnderLimit, PhysicalPlans}
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.hypercube.CatalystInternals
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.internal.SQLConf
 
 /**
@@ -14,7 +14,7 @@ import org.apache.spark.sql.internal.SQLConf
  */
 class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
-    CatalystInternals.avoidCteIdClashes()
+    PlanInternals.avoidCteIdClashes()
     extensions.injectPlanNormalizationRule(_ => KeepFloatingPointOrder)
     extensions.injectPlanNormalizationRule(_ => KeepCorrelationUnderLimit)
     extensions.injectPlanNormalizationRule(session => new KeepSubqueriesAboveLimit(session.asInstanceOf[SparkSession]))

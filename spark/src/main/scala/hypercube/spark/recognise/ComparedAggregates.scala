@@ -1,9 +1,7 @@
 package hypercube.spark.recognise
 
-import scala.util.Try
-
 import hypercube.spark.recognise.FlattenedJoins.{cannotFail, conjuncts}
-import org.apache.spark.sql.catalyst.expressions.{ExprId, Expression, Literal, NamedExpression}
+import org.apache.spark.sql.catalyst.expressions.{ExprId, Expression, NamedExpression}
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.plans.{InnerLike, LeftSemi}
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -99,12 +97,7 @@ private[spark] object ComparedAggregates {
   }
 
   private def testsIn(condition: Expression): Seq[Test] =
-    conjuncts(condition).map(test => Test(idsIn(test), !cannotFail(withConstantsFolded(test))))
-
-  /** The analyser casts each constant to the type that it is compared with. A constant that fails is left as it is. */
-  private def withConstantsFolded(test: Expression): Expression = test.transformDown {
-    case constant if constant.foldable => Try(Literal.create(constant.eval(), constant.dataType)).getOrElse(constant)
-  }
+    conjuncts(condition).map(test => Test(idsIn(test), !cannotFail(test)))
 
   private def aggregates(column: Expression): Boolean = column.exists(_.isInstanceOf[AggregateExpression])
 

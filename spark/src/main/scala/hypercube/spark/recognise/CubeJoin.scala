@@ -5,6 +5,7 @@ import org.apache.spark.sql.catalyst.plans.QueryPlan
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Project, Statistics}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.QueryExecution
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.internal.SQLConf
 
 /**
@@ -24,7 +25,7 @@ final case class CubeJoin(output: Seq[Attribute], block: MultiJoin, totals: Opti
   def fallback(session: SparkSession, leaveToSpark: LogicalPlan => LogicalPlan): QueryExecution = {
     val settings = session.sessionState.conf.clone()
     settings.setConf(SQLConf.CONSTRAINT_PROPAGATION_ENABLED, false)
-    val execution = Subplans.resume(session, leaveToSpark(written))
+    val execution = PlanInternals.resume(session, leaveToSpark(written))
     SQLConf.withExistingConf(settings)(execution.assertOptimized())
     execution
   }

@@ -5,6 +5,7 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.{ExistenceJoin, InnerLike}
 import org.apache.spark.sql.catalyst.plans.logical.{HintInfo, Join, JoinHint, LogicalPlan}
 import org.apache.spark.sql.catalyst.trees.TreeNodeTag
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /** Decides which joins are left to Spark, and says why. */
 object FallbackPolicy {
@@ -58,8 +59,8 @@ object FallbackPolicy {
   private[recognise] def ofBlock(root: LogicalPlan, joins: FlattenedJoins): Option[String] =
     PartialFunction.condOpt(joins.inputs) {
       case inputs if inputs.size > JoinQuery.MAX_ATOMS => TooMany
-      case inputs if inputs.exists(Subplans.isObserved) => "an input is observed, and its metrics would be lost"
-      case inputs if Subplans.readsOuterRows(root) || !inputs.forall(Subplans.isSelfContained) => Dependent
+      case inputs if inputs.exists(PlanInternals.isObserved) => "an input is observed, and its metrics would be lost"
+      case inputs if PlanInternals.readsOuterRows(root) || !inputs.forall(PlanInternals.isSelfContained) => Dependent
       case inputs if inputs.map(_.outputSet.size).sum > AttributeSet(inputs.flatMap(_.output)).size =>
         "Spark has given two inputs the same columns"
     }

@@ -5,17 +5,18 @@ import java.util.concurrent.locks.ReentrantLock
 
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.ColumnPacker
-import hypercube.spark.scope.{QueryScopes, ReplicatedRdd}
+import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.QueryPlan
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.hypercube.{PlanInternals, ReplicatedRdd}
 
 /** A part of a query that is computed once, by the first of its readers to run, and stored for them all. */
 final class SharedSubplan(session: SparkSession, val plan: LogicalPlan) {
-  private val execution = Subplans.resume(session, plan)
+  private val execution = PlanInternals.resume(session, plan)
   private val storing = new ReentrantLock
   @volatile private var stored: Option[ReplicatedRdd[ColumnarRows]] = None
 
@@ -41,7 +42,7 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan) {
       if (stored.isEmpty) {
         val (scopes, types) = (QueryScopes.of(session.sparkContext), plan.output.map(_.dataType))
         def chunks = execution.executedPlan.execute().mapPartitions(ColumnPacker.ofRows(_, types))
-        stored = Some(scopes.inQuery(scope => scopes.apart(_ => ReplicatedRdd.of(chunks, scope.own)(_.size))))
+        stored = Some(scopes.inQuery(scope => scopes.apart(_ => ReplicatedRdd.of(chunks, scope.onDiscard)(_.size))))
         count(stored.get.copiedRows)
       }
       stored.get

@@ -10,6 +10,7 @@ import org.apache.spark.sql.catalyst.optimizer.InlineCTE
 import org.apache.spark.sql.catalyst.plans.logical.{Aggregate, LogicalPlan, Project}
 import org.apache.spark.sql.catalyst.trees.TreePattern
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types.{DataType, Decimal, DecimalType}
 
 /**
@@ -37,7 +38,7 @@ object StagedPlan {
     def stageOf(part: LogicalPlan) = Option
       .when(keys.nonEmpty && ComparedAggregates.valuesOf(part).nonEmpty && !part.isInstanceOf[Project])(part)
       .map(PlanEquivalence.key)
-      .filter(keys(_) && Subplans.isStorable(part))
+      .filter(keys(_) && PlanInternals.isStorable(part))
     val needed = NeededColumns.of(plan).flatMap { case (part, places) => stageOf(part).map(_ -> places) }
     val columns = needed.groupMapReduce(_._1)(_._2)(_ ++ _).transform((_, places) => places.toSeq.sorted)
     val stages = mutable.LinkedHashMap.empty[Any, SharedSubplan]

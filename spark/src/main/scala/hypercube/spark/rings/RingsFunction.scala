@@ -2,7 +2,7 @@ package hypercube.spark.rings
 
 import java.math.BigDecimal
 
-import hypercube.spark.recognise.{Repeatability, SubplanCopy, Subplans}
+import hypercube.spark.recognise.{Repeatability, SubplanCopy}
 import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.FunctionIdentifier
 import org.apache.spark.sql.catalyst.analysis.{caseInsensitiveResolution, UnresolvedRelation}
@@ -19,6 +19,7 @@ import org.apache.spark.sql.catalyst.plans.logical.{
 }
 import org.apache.spark.sql.catalyst.trees.TreePattern
 import org.apache.spark.sql.catalyst.util.quoteIdentifier
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
 
@@ -53,7 +54,7 @@ object RingsFunction {
   /** Spark copies the table for each hop, and a LIMIT through ties, in it or in a WITH that it reads, must choose once. */
   private def sameForEveryHop(table: LogicalPlan): LogicalPlan = {
     val mayChoose = Repeatability.makesAChoice(table) || table.containsPattern(TreePattern.CTE)
-    if (mayChoose && !Subplans.readsOuterRows(table)) SubplanCopy(table)(new Object) else table
+    if (mayChoose && !PlanInternals.readsOuterRows(table)) SubplanCopy(table)(new Object) else table
   }
 
   private final class Arguments(byName: Map[String, Expression]) {

@@ -1,11 +1,12 @@
 package hypercube.spark.rules
 
 import hypercube.spark.recognise.Repeatability.{isChoice, makesAChoice}
-import hypercube.spark.recognise.{CubeJoin, FlattenedJoins, SubplanCopy, Subplans}
+import hypercube.spark.recognise.{CubeJoin, FlattenedJoins, SubplanCopy}
 import org.apache.spark.sql.catalyst.optimizer.{RemoveNoopOperators, RemoveRedundantAliases}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
  * In a query that has a block, marks the copies that Spark's optimiser makes of an arbitrary choice, such as a LIMIT
@@ -56,7 +57,7 @@ private[spark] object MarkCopiedSubplans extends Rule[LogicalPlan] {
   def normalised(part: LogicalPlan): LogicalPlan = RemoveNoopOperators(RemoveRedundantAliases(part))
 
   private def isStorableChoice(step: LogicalPlan): Boolean =
-    !step.isInstanceOf[InMemoryRelation] && isChoice(step) && Subplans.holdsNoJvmObjects(step)
+    !step.isInstanceOf[InMemoryRelation] && isChoice(step) && PlanInternals.holdsNoJvmObjects(step)
 
   private def isBlock(step: LogicalPlan): Boolean = step.isInstanceOf[CubeJoin] || FlattenedJoins.blockAt(step).nonEmpty
 }

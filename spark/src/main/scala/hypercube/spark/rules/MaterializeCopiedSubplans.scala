@@ -11,8 +11,7 @@ import hypercube.spark.recognise.{
   OptimizerBarrier,
   PlanEquivalence,
   SharedSubplan,
-  SubplanCopy,
-  Subplans
+  SubplanCopy
 }
 import hypercube.spark.rules.MarkCopiedSubplans.{markingChoices, normalised, unmarking}
 import org.apache.spark.sql.catalyst.expressions._
@@ -21,6 +20,7 @@ import org.apache.spark.sql.catalyst.plans.QueryPlan
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types.DataType
 
 /**
@@ -44,7 +44,7 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
    */
   @tailrec private def share(written: LogicalPlan): LogicalPlan = {
     val plan = shareSubqueries(shareLimits(written))
-    plan.collectFirst { case cte: CTERelationDef if Subplans.isSelfContained(cte.child) => cte } match {
+    plan.collectFirst { case cte: CTERelationDef if PlanInternals.isSelfContained(cte.child) => cte } match {
       case None => plan
       case Some(cte) =>
         val shared = new SharedSubplan(session, cte.child)
@@ -78,7 +78,7 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
 
     /** A reader of the stored rows for such a part, and any other as it is. */
     def shared(part: LogicalPlan): LogicalPlan =
-      if (uses.isEmpty || uses.getOrElse(key(part), 0) < 2 || !Subplans.isSelfContained(part)) part
+      if (uses.isEmpty || uses.getOrElse(key(part), 0) < 2 || !PlanInternals.isSelfContained(part)) part
       else Materialized(part.output, stored.getOrElseUpdate(key(part), new SharedSubplan(session, part)))
 
     /** Parts that draw random values must be the optimiser's own copies, which have the same column ids. */
@@ -95,7 +95,7 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
 
   /** What is stored has the columns that any reader uses, and the rows that pass the filters that all readers have. */
   private def shareMarked(marked: LogicalPlan): LogicalPlan = {
-    val plan = unmarking(marked)(copy => !Subplans.isSelfContained(copy.child))
+    val plan = unmarking(marked)(copy => !PlanInternals.isSelfContained(copy.child))
     val stored = readers(plan).groupBy(_.copy.identity).transform { (_, all) =>
       val part = all.head.copy.child
       assert(

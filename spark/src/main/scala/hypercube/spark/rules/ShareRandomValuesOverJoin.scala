@@ -3,12 +3,13 @@ package hypercube.spark.rules
 import scala.collection.mutable
 import scala.util.Try
 
-import hypercube.spark.recognise.{CubeJoin, OptimizerBarrier, PlanEquivalence, Subplans}
+import hypercube.spark.recognise.{CubeJoin, OptimizerBarrier, PlanEquivalence}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{INNER_LIKE_JOIN, LATERAL_JOIN}
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
  * Makes a view or a DataFrame that is used twice draw its random values, or number its rows, only once.
@@ -32,7 +33,7 @@ private[spark] final class ShareRandomValuesOverJoin(session: SparkSession) exte
   private def definingAtLowest(plan: LogicalPlan, repeated: Set[Any]): LogicalPlan = {
     def uses(part: LogicalPlan) = draws(part).map(key).count(repeated)
     plan.children.find(uses(_) == uses(plan)) match {
-      case Some(holder) if !plan.subqueries.exists(Subplans.readsOuterRows) =>
+      case Some(holder) if !plan.subqueries.exists(PlanInternals.readsOuterRows) =>
         plan.mapChildren(child => if (child eq holder) definingAtLowest(child, repeated) else child)
       case _ => if (plan.isInstanceOf[Command]) plan else defining(plan, repeated)
     }
@@ -42,7 +43,7 @@ private[spark] final class ShareRandomValuesOverJoin(session: SparkSession) exte
   private def defining(plan: LogicalPlan, repeated: Set[Any]): LogicalPlan = {
     val definitions = mutable.LinkedHashMap.empty[Any, CTERelationDef]
     def named(part: LogicalPlan): LogicalPlan =
-      if (Subplans.isCached(session, part)) part
+      if (PlanInternals.isCached(session, part)) part
       else if (!isShareableDraw(part) || !repeated(key(part))) mapBelow(part)(named)
       else {
         if (!definitions.contains(key(part))) {
@@ -70,7 +71,7 @@ private[spark] final class ShareRandomValuesOverJoin(session: SparkSession) exte
   /** A step that reads a WITH is shared along with it. */
   private def isShareableDraw(step: LogicalPlan): Boolean = {
     def hasADraw = if (step.isInstanceOf[WithCTE]) !step.deterministic else isDraw(step)
-    def canBeStored = Subplans.isSelfContained(step) && Subplans.holdsNoJvmObjects(step)
+    def canBeStored = PlanInternals.isSelfContained(step) && PlanInternals.holdsNoJvmObjects(step)
     def drawsForItself = step.exists(_.expressions.exists(_.exists(hasNoSeed)))
     step.containsAnyPattern(INNER_LIKE_JOIN, LATERAL_JOIN) && hasADraw && canBeStored && !drawsForItself
   }
@@ -85,7 +86,7 @@ private[spark] final class ShareRandomValuesOverJoin(session: SparkSession) exte
 
   /** Only the optimised plan shows whether a join becomes a block. Sorted rows have an order, which a WITH would lose. */
   private def drawsOverABlock(step: LogicalPlan): Boolean =
-    Try(Subplans.resume(session, step).optimizedPlan).toOption.exists { optimised =>
+    Try(PlanInternals.resume(session, step).optimizedPlan).toOption.exists { optimised =>
       !isSorted(optimised) && optimised.exists(node => isDraw(node) && node.exists(_.isInstanceOf[CubeJoin]))
     }
 

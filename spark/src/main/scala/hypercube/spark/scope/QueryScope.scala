@@ -3,12 +3,6 @@ package hypercube.spark.scope
 import java.util.Properties
 
 import scala.collection.mutable
-import scala.jdk.CollectionConverters._
-
-import hypercube.core.error.{CodedException, ErrorCode}
-import org.apache.commons.lang3.exception.ExceptionUtils
-import org.apache.spark.SparkThrowable
-import org.apache.spark.rdd.RDD
 
 /**
  * The lifetime of one query on the driver. It holds the leases of the query's scratch data until it is closed, and
@@ -19,21 +13,21 @@ import org.apache.spark.rdd.RDD
  * @param parent the query that this is a part of. A part stops with its query, but may fail alone
  */
 private[spark] final class QueryScope private[scope] (
-    val id: String,
+    private[scope] val id: String,
     private[scope] val properties: Properties,
     private[scope] val isSingleUse: Boolean,
     private[scope] val parent: Option[QueryScope]) {
   private val held = mutable.Map.empty[ScratchLease, AutoCloseable]
   private val threads = mutable.ArrayBuffer.empty[Thread]
-  private val parts = mutable.Set.empty[QueryScope]
-  @volatile private var closed = false
+  private var isClosed = false
   @volatile private var failure: Option[Throwable] = None
-  @volatile private var cancelledFor: Option[String] = None
+
+  /** Whether one of its jobs has used Spark's cache, which a later query may go on to fill from this one's plan. */
+  @volatile private[scope] var feedsACache = false
 
   /** Held by the scope and by each of its jobs. */
   private[scope] val lease = new ScratchLease
   hold(lease)
-  parent.foreach(whole => whole.synchronized(whole.parts += this))
 
   /** The whole query. */
   def root: QueryScope = parent.fold(this)(_.root)
@@ -47,34 +41,18 @@ private[spark] final class QueryScope private[scope] (
   }
 
   /**
-   * For stored rows that cannot be computed a second time, or only at a high price. They are freed when the query ends,
-   * unless a Dataset may run the query again or one of the program's caches is computed from them.
+   * For data that cannot be computed a second time. It is freed when the query ends, unless a Dataset may run the
+   * query again or Spark has cached a part of it, and so owns the data.
    */
-  def own(rows: RDD[_]): Unit = if (root.isSingleUse) {
-    root.lease.onRelease(if (!rows.context.isStopped && !Lineage.cacheReads(rows)) rows.unpersist())
-  }
+  def onDiscard(release: Runnable): Unit =
+    if (root.isSingleUse) root.lease.onRelease(if (!root.feedsACache) release.run())
 
-  /** Holds the lease until the scope is closed. The data may be used as soon as this returns. */
+  /** Holds the lease until the scope is closed. */
   def hold(scratch: ScratchLease): Unit = {
-    keep(scratch)
-    scratch.settled.join()
-  }
-
-  /** As [[hold]], without the wait. */
-  private[scope] def keep(scratch: ScratchLease): Unit = {
     val holding = scratch.acquire()
     synchronized(held.put(scratch, holding)).foreach(_.close())
     releaseIfOver()
   }
-
-  private[scope] def withParts: Seq[QueryScope] = this +: synchronized(parts.toSeq).flatMap(_.withParts)
-
-  private[scope] def isClosed: Boolean = closed
-
-  /** Why no job may run for the scope any more. */
-  private[scope] def cancellation: Option[String] = cancelledFor.orElse(parent.flatMap(_.cancellation))
-
-  private[scope] def failIfCancelled(): Unit = cancellation.foreach(reason => throw QueryScope.cancelled(reason))
 
   /**
    * Runs `work`, and interrupts this thread if the scope is stopped meanwhile. So `work` needs no checks of its own, as
@@ -85,8 +63,6 @@ private[spark] final class QueryScope private[scope] (
     try {
       failIfStopped()
       work
-    } catch {
-      case QueryScope.JobCancelled(cancelled) => throw cancelled
     } finally {
       synchronized {
         threads -= Thread.currentThread
@@ -100,43 +76,18 @@ private[spark] final class QueryScope private[scope] (
   /** Only the first cause counts. */
   private[scope] def stop(cause: Throwable): Unit = synchronized {
     if (failure.isEmpty) {
-      failure = Some(QueryScope.JobCancelled.unapply(cause).getOrElse(cause))
+      failure = Some(cause)
       threads.foreach(_.interrupt())
     }
   }
 
-  private[scope] def cancel(reason: String): Unit = synchronized {
-    cancelledFor = cancelledFor.orElse(Some(reason))
-    stop(QueryScope.cancelled(reason))
-  }
-
-  /** Closes its parts too, and returns all that it has closed. */
-  private[scope] def close(): Seq[QueryScope] = {
-    closed = true
-    val closedParts = synchronized(parts.toSeq).flatMap(_.close())
-    parent.foreach(whole => whole.synchronized(whole.parts -= this))
+  private[scope] def close(): Unit = {
+    synchronized { isClosed = true }
     releaseIfOver()
-    this +: closedParts
   }
 
   /** A thread that has not yet noticed the end may still be writing. */
   private def releaseIfOver(): Unit = synchronized {
-    if (closed && threads.isEmpty) held.keys.toSeq.flatMap(held.remove) else Nil
+    if (isClosed && threads.isEmpty) held.keys.toSeq.flatMap(held.remove) else Nil
   }.foreach(_.close())
-}
-
-private[spark] object QueryScope {
-
-  /**
-   * Matches the failure of a job that somebody has cancelled through Spark. It gives our own error for that, after which
-   * nothing tries the work again in another way.
-   */
-  object JobCancelled {
-    def unapply(failure: Throwable): Option[CodedException] =
-      ExceptionUtils.getThrowableList(failure).asScala.collectFirst {
-        case spark: SparkThrowable if spark.getCondition == "SPARK_JOB_CANCELLED" => cancelled(spark.getMessage)
-      }
-  }
-
-  private def cancelled(reason: String) = new CodedException(ErrorCode.CANCELLED, reason)
 }

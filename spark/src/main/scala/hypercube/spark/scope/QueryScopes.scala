@@ -1,19 +1,16 @@
 package hypercube.spark.scope
 
-import java.util.{Properties, UUID}
+import java.util.{Collections, Properties, UUID, WeakHashMap}
 import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, TimeUnit}
 
+import scala.concurrent.ExecutionContext.parasitic
 import scala.jdk.CollectionConverters._
 import scala.util.Using
 
-import org.apache.spark.SparkContext
-import org.apache.spark.scheduler.{
-  JobFailed,
-  SparkListener,
-  SparkListenerEvent,
-  SparkListenerJobEnd,
-  SparkListenerJobStart
-}
+import hypercube.core.report.JoinException
+import org.apache.spark.{ShuffleDependency, SparkContext}
+import org.apache.spark.scheduler.{SparkListener, SparkListenerEvent}
+import org.apache.spark.scheduler.hypercube.{JobInterceptor, SparkJob}
 import org.apache.spark.sql.execution.SQLExecution
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd
 import org.apache.spark.sql.hypercube.SparkSchedulerState
@@ -24,35 +21,21 @@ import org.apache.spark.sql.hypercube.SparkSchedulerState
  * A program may open a scope itself. Otherwise each SQL execution that has a join is one. Both are named by local
  * properties, which Spark hands on to the threads that run a query's stages, and to their jobs.
  */
-private[spark] final class QueryScopes private (private val context: SparkContext) {
-  import QueryScopes._
-
+private[spark] final class QueryScopes private (private val context: SparkContext) extends JobInterceptor {
   private val scheduler = new SparkSchedulerState(context)
+  private val live = new ConcurrentHashMap[String, QueryScope]().asScala
+  private val jobs = new ConcurrentHashMap[SparkJob, String]().asScala
 
-  /** By id, the scopes that are open or have just been closed. A stage that comes late finds its scope closed. */
-  private val scopes = new ConcurrentHashMap[String, QueryScope]().asScala
+  /** The scopes that have just ended or been cancelled, each with the reason to turn its late stages away, if any. */
+  private val over = new ConcurrentHashMap[String, Option[String]]().asScala
 
-  /** By id, the local properties of each running job. Its scope may begin only after it, with the query's first join. */
-  private val jobs = new ConcurrentHashMap[Int, Properties]().asScala
+  private val shuffles = Collections.synchronizedMap(new WeakHashMap[ShuffleDependency[_, _, _], ScratchLease])
 
-  val leases = new JobLeases(context, scopeOf)
-
-  scheduler.listenApart(leases)
+  install(context)
   scheduler.listenApart(new SparkListener {
-    override def onJobStart(job: SparkListenerJobStart): Unit = for (properties <- Option(job.properties)) {
-      jobs(job.jobId) = properties
-      scopeOf(properties).flatMap(_.cancellation).foreach(cancelJob(job.jobId, _))
-    }
-
-    override def onJobEnd(job: SparkListenerJobEnd): Unit = (jobs.remove(job.jobId), job.jobResult) match {
-      case (Some(properties), JobFailed(failure)) =>
-        scopeOf(properties).filterNot(_.isClosed).foreach(stopSiblings(_, properties, failure))
-      case _ =>
-    }
-
     override def onOtherEvent(event: SparkListenerEvent): Unit = event match {
       case end: SparkListenerSQLExecutionEnd =>
-        endExecution(end.executionId.toString, end.errorMessage.exists(_.nonEmpty))
+        close(end.executionId.toString, end.errorMessage.filter(_.nonEmpty).map(_ => "The query has failed."))
       case _ =>
     }
   })
@@ -67,7 +50,7 @@ private[spark] final class QueryScopes private (private val context: SparkContex
       try attempt(query)(work)
       catch {
         case failure: Throwable =>
-          stopSiblings(query, scheduler.localProperties, failure)
+          stopSoon(query, scheduler.localProperties, failure)
           throw failure
       }
   }
@@ -82,65 +65,66 @@ private[spark] final class QueryScopes private (private val context: SparkContex
     try opened.scope.interruptibly(work(opened.scope))
     catch {
       case failure: Throwable =>
-        cancel(opened.scope, "The join has failed.")
-        close(opened.scope)
+        close(opened.scope.id, Some("The join has failed."))
         throw failure
     } finally {
       opened.leave()
       // The query may have ended before it could know of this part.
-      if (query.isClosed) close(opened.scope)
+      if (!live.contains(query.id)) close(opened.scope.id, None)
     }
   }
 
-  /** Runs `work` so that its jobs are no query's. They may fail or be cancelled without harm to this thread's query. */
-  def outside[T](work: => T): T = {
-    val outer = context.getLocalProperty(Property)
-    context.setLocalProperty(Property, NoScope)
-    try work
-    finally context.setLocalProperty(Property, outer)
+  override protected def submitting(job: SparkJob, submit: () => Unit): Unit = {
+    val id = QueryScopes.idIn(job.properties)
+    val scope = id.flatMap(live.get)
+    val leases = job.rdds.collect { case rdd: LeasedRdd => rdd.lease } ++ job.shuffles.flatMap(leaseOf(_, scope)) ++
+      scope.map(_.root.lease)
+    val holdings = leases.map(_.acquire())
+    if (QueryScopes.usesAProgramsCache(job)) scope.foreach(_.root.feedsACache = true)
+    id.foreach(jobs(job) = _)
+    job.outcome.onComplete { outcome =>
+      jobs -= job
+      // The scope of an SQL execution begins with its first join, which may have come after this job.
+      for (failure <- outcome.failed; failed <- id.flatMap(live.get)) stopSoon(failed, job.properties, failure)
+    }(parasitic)
+    if (holdings.nonEmpty) job.drained.onComplete(_ => holdings.foreach(_.close()))(parasitic)
+    submit()
+    id.flatMap(over.get).flatten.foreach(job.cancel)
   }
 
-  /** Cancels the queries, and the parts of queries, that were begun by a thread with such local properties. */
-  def cancelWhere(isMeant: Properties => Boolean, reason: String): Unit =
-    scopes.values.filter(scope => !scope.isClosed && isMeant(scope.properties)).foreach(cancel(_, reason))
+  override protected def cancelling(isMeant: Properties => Boolean, reason: String): Unit =
+    live.values.filter(scope => isMeant(scope.properties)).foreach(cancel(_, reason))
 
   private final class Opened(isSingleUse: Boolean, parent: Option[QueryScope]) extends ScopeHandle {
-    private val outer = context.getLocalProperty(Property)
+    private val outer = context.getLocalProperty(QueryScopes.Property)
     val scope = new QueryScope(UUID.randomUUID.toString, scheduler.localProperties, isSingleUse, parent)
 
-    scopes(scope.id) = scope
-    context.setLocalProperty(Property, scope.id)
+    live(scope.id) = scope
+    context.setLocalProperty(QueryScopes.Property, scope.id)
 
     /** This thread's jobs are no longer the scope's. */
-    def leave(): Unit = if (context.getLocalProperty(Property) == scope.id) context.setLocalProperty(Property, outer)
+    def leave(): Unit = if (context.getLocalProperty(QueryScopes.Property) == scope.id) {
+      context.setLocalProperty(QueryScopes.Property, outer)
+    }
 
     override def close(): Unit = {
       leave()
-      if (isSingleUse) cancel(scope, "The query has ended.")
-      QueryScopes.this.close(scope)
+      QueryScopes.this.close(scope.id, Option.when(isSingleUse)("The query has ended."))
     }
   }
-
-  private def scopeOf(properties: Properties): Option[QueryScope] = idIn(properties).flatMap(scopes.get)
 
   /** None if the thread runs no SQL execution, or one that has already succeeded. */
   private def current: Option[QueryScope] = {
     val properties = scheduler.localProperties
-    for (id <- idIn(properties) if id.toLongOption.exists(SQLExecution.getQueryExecution(_) != null)) {
-      scopes.getOrElseUpdate(id, new QueryScope(id, properties, isSingleUse = false, parent = None))
+    QueryScopes.idIn(properties).flatMap { id =>
+      synchronized {
+        over.get(id).flatten.foreach(reason => throw QueryScopes.cancelled(reason))
+        if (!over.contains(id) && id.toLongOption.exists(SQLExecution.getQueryExecution(_) != null)) {
+          live.getOrElseUpdate(id, new QueryScope(id, properties, isSingleUse = false, parent = None))
+        }
+        live.get(id)
+      }
     }
-    scopeOf(properties).tapEach(_.failIfCancelled()).find(!_.isClosed)
-  }
-
-  /** An execution without a scope gets a closed one, in case a join of its has yet to begin. Its jobs are left alone. */
-  private def endExecution(id: String, hasFailed: Boolean): Unit = {
-    val reason = "The query has failed."
-    val unused = new QueryScope(id, new Properties, isSingleUse = false, parent = None)
-    if (hasFailed) unused.cancel(reason)
-    unused.close()
-    val used = scopes.putIfAbsent(id, unused)
-    if (hasFailed) used.foreach(cancel(_, reason))
-    close(used.getOrElse(unused))
   }
 
   /**
@@ -148,31 +132,49 @@ private[spark] final class QueryScopes private (private val context: SparkContex
    * the parts of its scope that belong to the same SQL execution; a script may handle it and go on to another. The
    * delay lets Spark hear of the first failure before the others repeat it.
    */
-  private def stopSiblings(scope: QueryScope, failedWith: Properties, failure: Throwable): Unit = {
+  private def stopSoon(scope: QueryScope, failedWith: Properties, failure: Throwable): Unit = {
     def executionOf(properties: Properties) = properties.getProperty(SQLExecution.EXECUTION_ID_KEY)
-    after(SiblingMillis) {
-      scope.withParts
-        .filter(part =>
-          part.parent.isDefined && !part.isClosed && executionOf(part.properties) == executionOf(failedWith))
+    QueryScopes.after(QueryScopes.SiblingMillis) {
+      withParts(scope)
+        .filter(part => part.parent.isDefined && executionOf(part.properties) == executionOf(failedWith))
         .foreach(_.stop(failure))
     }
   }
 
-  /** A job that has yet to be heard of is cancelled when it is. */
-  private def cancel(query: QueryScope, reason: String): Unit = {
-    val cancelled = query.withParts.tapEach(_.cancel(reason)).map(_.id).toSet
-    for ((job, properties) <- jobs if idIn(properties).exists(cancelled)) {
-      jobs -= job
-      cancelJob(job, reason)
+  private def cancel(query: QueryScope, reason: String): Unit = for (scope <- withParts(query)) {
+    over(scope.id) = Some(reason)
+    scope.stop(QueryScopes.cancelled(reason))
+    for ((job, id) <- jobs if id == scope.id) job.cancel(reason)
+  }
+
+  /** @param reason why to cancel whatever still runs for the scope */
+  private def close(id: String, reason: Option[String]): Unit = {
+    val scope = synchronized {
+      over.updateWith(id)(earlier => Some(earlier.flatten.orElse(reason)))
+      live.remove(id)
     }
+    for (ended <- scope) {
+      reason.foreach(cancel(ended, _))
+      partsOf(ended).foreach(part => close(part.id, reason))
+      ended.close()
+    }
+    QueryScopes.after(QueryScopes.RememberedMillis)(over -= id)
   }
 
-  private def cancelJob(job: Int, reason: String): Unit = if (!context.isStopped) context.cancelJob(job, reason)
+  private def partsOf(scope: QueryScope): Seq[QueryScope] = live.values.filter(_.parent.contains(scope)).toSeq
 
-  private def close(query: QueryScope): Unit = {
-    val closed = query.close().map(_.id)
-    after(RememberedMillis)(scopes --= closed)
-  }
+  private def withParts(scope: QueryScope): Seq[QueryScope] = scope +: partsOf(scope).flatMap(withParts)
+
+  /** The shuffles of a plan that may be run again are left to Spark, which keeps them for that. */
+  private def leaseOf(shuffle: ShuffleDependency[_, _, _], scope: Option[QueryScope]): Option[ScratchLease] =
+    scope.filter(_.root.isSingleUse).fold(Option(shuffles.get(shuffle))) { owner =>
+      val id = shuffle.shuffleId
+      val fresh = new ScratchLease
+      fresh.onRelease(scheduler.removeShuffle(id))
+      val lease = Option(shuffles.putIfAbsent(shuffle, fresh)).getOrElse(fresh)
+      owner.hold(lease)
+      Some(lease)
+    }
 }
 
 /** Ends a query that a program has opened. Any thread may close it. */
@@ -182,7 +184,6 @@ trait ScopeHandle extends AutoCloseable {
 
 private[spark] object QueryScopes {
   private val Property = "hypercube.scope"
-  private val NoScope = "none"
   private val SiblingMillis = 200L
 
   /** A stage that is late comes within seconds, and a thread that has inherited a scope's name may live for ever. */
@@ -198,6 +199,14 @@ private[spark] object QueryScopes {
   private def idIn(properties: Properties): Option[String] =
     Option(properties.getProperty(Property)).orElse(Option(properties.getProperty(SQLExecution.EXECUTION_ID_KEY)))
 
-  private[scope] def after(millis: Long)(work: => Unit): Unit =
+  /** A round also has Spark cache its inputs, which lie just below its leased RDD. */
+  private def usesAProgramsCache(job: SparkJob): Boolean = {
+    val inputs = job.rdds.filter(_.isInstanceOf[LeasedRdd]).flatMap(_.dependencies.map(_.rdd.id)).toSet
+    job.rdds.exists(rdd => rdd.getStorageLevel.isValid && !inputs(rdd.id))
+  }
+
+  private def cancelled(reason: String) = new JoinException(JoinException.Code.CANCELLED, reason)
+
+  private def after(millis: Long)(work: => Unit): Unit =
     CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, _.run()).execute(() => work)
 }

@@ -9,7 +9,7 @@ import org.apache.commons.lang3.concurrent.BasicThreadFactory
 import org.slf4j.LoggerFactory
 
 /**
- * Counts the queries, jobs and tasks that use some scratch data, and frees the data each time that the last of them lets go.
+ * Counts the queries and jobs that use some scratch data, and frees the data each time that the last of them lets go.
  * A Dataset that is run again takes the lease again, and its job computes what is missing.
  */
 private[spark] final class ScratchLease {
@@ -20,23 +20,28 @@ private[spark] final class ScratchLease {
   /** Adds a step to every later release. Steps run in the background, in this order, and must not wait for long. */
   def onRelease(release: => Unit): Unit = synchronized(releases :+= (() => release))
 
-  /** Never blocks. The holder must await [[settled]] before it uses the data. */
+  /** Waits for a release that is under way, which would otherwise delete what the new holder is about to write. */
   def acquire(): AutoCloseable = {
-    synchronized(holders += 1)
+    synchronized {
+      holders += 1
+      released
+    }.join()
     val isHeld = new AtomicBoolean(true)
     () => if (isHeld.getAndSet(false)) letGo()
   }
-
-  /** Completes when no release is under way, which would delete what a new holder is about to write. */
-  def settled: CompletableFuture[Unit] = synchronized(released)
 
   private def letGo(): Unit = synchronized {
     holders -= 1
     if (holders == 0) {
       val steps = releases
-      released = released.thenApplyAsync(_ => steps.foreach(ScratchLease.attempt), ScratchLease.threads)
+      released = CompletableFuture.supplyAsync(() => steps.foreach(ScratchLease.attempt), ScratchLease.threads)
     }
   }
+}
+
+/** An RDD whose computation reads or writes leased data. Every job that depends on it holds the lease. */
+private[spark] trait LeasedRdd {
+  def lease: ScratchLease
 }
 
 private object ScratchLease {

@@ -162,7 +162,6 @@ record Court(Engines engines) {
         traits.addAll(Collections.nCopies(outcome.singleCells(), IN_ONE_CELL));
         if (estimate.text().contains("covering")) traits.add("started from a covering query");
         if (estimate.text().contains("raised an error")) traits.add("ran unreduced after an error");
-        if (outcome.isSecondRun()) traits.add("ran again after its optimistic plan had failed");
         if (outcome.report().layoutRows() > 0) traits.add("layouts built");
         traits.addAll(Collections.nCopies(estimate.blocks().size(), IN_THE_CUBE));
         for (String fallback : estimate.fallbacks()) {

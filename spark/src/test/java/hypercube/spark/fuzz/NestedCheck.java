@@ -13,7 +13,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.spark.sql.SparkSession;
@@ -79,7 +78,7 @@ final class NestedCheck implements Check {
 
     @Override
     public Outcome run(SparkSession session) {
-        Supplier<Answer> work = () -> {
+        try (var watch = Hypercube.watch(session, estimate -> {})) {
             var frame = session.sql(query.sql());
             schema = frame.schema();
             var answer = Answer.of(query.action().rows(frame, engines.newFolder()));
@@ -89,10 +88,8 @@ final class NestedCheck implements Check {
                         types(frame.queryExecution().executedPlan().schema()),
                         "the plan's columns");
             }
-            return answer;
-        };
-        // Second runs are rare, so some queries have no optimistic plan from the start.
-        return query.sql().hashCode() % 5 == 0 ? Outcome.once(session, false, work) : Outcome.ofWork(session, work);
+            return new Outcome(answer, watch.report());
+        }
     }
 
     @Override

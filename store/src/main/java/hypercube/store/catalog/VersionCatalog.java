@@ -1,8 +1,8 @@
 package hypercube.store.catalog;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.store.Store;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import hypercube.store.version.LoadVersion;
 import hypercube.store.version.VersionPin;
 import java.util.Locale;
@@ -107,20 +107,15 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
     }
 
     private Optional<VersionPin> pin(SQLConf settings) {
-        return versionAskedFor(settings).map(store::pin).or(store::pinLatest);
-    }
-
-    /** Empty if the settings ask for the latest. */
-    public static Optional<Long> versionAskedFor(SQLConf settings) {
         String chosen = settings.getConfString(VERSION, "").strip();
         if (chosen.isEmpty() || chosen.equalsIgnoreCase("latest")) {
-            return Optional.empty();
+            return store.pinLatest();
         }
         if (!chosen.matches("-?[0-9]{1,18}")) {
             throw new CodedException(
                     ErrorCode.UNKNOWN_VERSION, "%s must be a number or 'latest', not '%s'.".formatted(VERSION, chosen));
         }
-        return Optional.of(Long.parseLong(chosen));
+        return Optional.of(store.pin(Long.parseLong(chosen)));
     }
 
     @Override

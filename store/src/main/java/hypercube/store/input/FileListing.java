@@ -2,9 +2,9 @@ package hypercube.store.input;
 
 import static org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.LocationParser;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;

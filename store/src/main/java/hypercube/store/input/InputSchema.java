@@ -1,7 +1,7 @@
 package hypercube.store.input;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Locale;

@@ -6,8 +6,8 @@ import static org.apache.spark.sql.functions.raise_error;
 import static org.apache.spark.sql.functions.timestamp_micros;
 import static org.apache.spark.sql.functions.when;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import hypercube.store.table.ReaderSettings;
 import java.io.IOException;
 import java.util.Arrays;
@@ -106,8 +106,7 @@ final class ParquetInput {
             return ParquetFooterReader.readFooter(
                     HadoopInputFile.fromStatus(file, hadoop), ParquetMetadataConverter.SKIP_ROW_GROUPS);
         } catch (IOException | RuntimeException failure) {
-            // Parquet throws this very class if the file is too short or lacks its magic bytes.
-            if (failure.getClass() == RuntimeException.class && failure.getCause() == null) {
+            if (String.valueOf(failure.getMessage()).contains("is not a Parquet file")) {
                 throw new CodedException(
                         ErrorCode.CORRUPT_FILE,
                         file.getPath() + " is not a whole Parquet file. (A CSV file's name must end in .csv or .tsv.)",

@@ -2,9 +2,9 @@ package hypercube.store.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.StoreDisk;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import hypercube.store.version.Snapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;

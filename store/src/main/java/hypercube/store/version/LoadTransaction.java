@@ -1,8 +1,8 @@
 package hypercube.store.version;
 
-import hypercube.core.error.CodedException;
-import hypercube.core.error.ErrorCode;
 import hypercube.store.disk.StoreDisk;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;

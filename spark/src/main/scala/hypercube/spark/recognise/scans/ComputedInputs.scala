@@ -2,11 +2,12 @@ package hypercube.spark.recognise.scans
 
 import scala.collection.mutable
 
-import hypercube.spark.recognise.{CubeJoin, Materialized, PlanEquivalence, SharedSubplan, Subplans, TableSnapshot}
+import hypercube.spark.recognise.{CubeJoin, Materialized, PlanEquivalence, SharedSubplan, TableSnapshot}
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.{GlobalLimit, LeafNode, LogicalPlan, Project}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
  * Finds the inputs of one plan's joins that no reduction can see into, and that may be stored and laid out as tables: what
@@ -38,12 +39,12 @@ private final class ComputedInputs(session: SparkSession) {
     case reader: Materialized => Some(reader)
     case _: CubeJoin => None
     case limit: GlobalLimit
-        if limit.maxRows.exists(_ <= MostRows) && limit.deterministic && Subplans.isStorable(limit) =>
+        if limit.maxRows.exists(_ <= MostRows) && limit.deterministic && PlanInternals.isStorable(limit) =>
       Some(
         Materialized(
           limit.output,
           limits.getOrElseUpdate(PlanEquivalence.key(limit), new SharedSubplan(session, limit))))
-    case leaf: LeafNode if Subplans.isStorable(leaf) && isSmall(leaf) =>
+    case leaf: LeafNode if PlanInternals.isStorable(leaf) && isSmall(leaf) =>
       Some(Materialized(columns, new SharedSubplan(session, Project(columns, leaf))))
     case _ => None
   }

@@ -1,10 +1,10 @@
 package hypercube.spark.recognise.scans
 
-import hypercube.spark.recognise.Subplans
 import hypercube.spark.recognise._
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
  * A scan of a table that can be laid out. Spark may use one scan in two places of a plan, so each place has a number.
@@ -113,9 +113,9 @@ object OpenedPlan {
 
   /** A block hides its inputs from the last steps of the optimiser, which make joins of subqueries and fix the scans. */
   def finished(session: SparkSession, input: LogicalPlan): LogicalPlan = {
-    val plan = Subplans.resume(session, input).optimizedPlan
+    val plan = PlanInternals.resume(session, input).optimizedPlan
     if (plan.output.map(_.exprId) == input.output.map(_.exprId)) plan
-    else Project(Subplans.asColumns(plan.output, input.output), plan)
+    else Project(PlanInternals.asColumns(plan.output, input.output), plan)
   }
 
   def scansOf(opened: LogicalPlan): Seq[NumberedScan] = opened.collect { case scan: NumberedScan => scan }

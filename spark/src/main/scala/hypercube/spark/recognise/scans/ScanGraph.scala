@@ -1,9 +1,8 @@
 package hypercube.spark.recognise.scans
 
 import hypercube.core.reduce.Quorum
-import hypercube.core.tile.RangeFilter
 import hypercube.spark.recognise.{TableKey, TableRead, ValueBound}
-import org.apache.spark.sql.catalyst.expressions.{Expression, IsNotNull}
+import org.apache.spark.sql.catalyst.expressions.Expression
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.types.DataType
 
@@ -22,27 +21,19 @@ final case class ScanGraph(
     quorums: Seq[HopQuorum],
     cutsGroups: Boolean) {
   def isEmpty: Boolean = joins.isEmpty && lookups.isEmpty && atoms.forall(_.groupings.isEmpty)
-
-  /** Whether it joins whole tables, with no filter or bound to thin them. */
-  def isUnlimited: Boolean = joins.nonEmpty && bounds.isEmpty && quorums.isEmpty && lookups.isEmpty && atoms.forall {
-    atom =>
-      atom.isRead && atom.read.predicates.forall(_.isInstanceOf[IsNotNull]) &&
-      atom.read.ranges.forall(own => own == RangeFilter.notNull(own.column))
-  }
 }
 
 object ScanGraph {
 
   /** @param opened by [[OpenedPlan]] */
-  def of(opened: LogicalPlan, mayCutGroups: Boolean): ScanGraph =
-    new ScanGraphBuilder(new WitnessRules(opened, mayCutGroups), Groupings.of(opened)).result
+  def of(opened: LogicalPlan): ScanGraph = new ScanGraphBuilder(new WitnessRules(opened), Groupings.of(opened)).result
 }
 
 /**
  * The rows of a scan that can be one witness.
  *
  * @param isRead whether they are those that the scan must give
- * @param obstacle the nearest operator above the scan that no reduction passes, in an analyst's words
+ * @param obstacle the name of the nearest operator above the scan that no reduction passes
  */
 final case class ScanAtom(
     scan: Int,

@@ -6,7 +6,6 @@ import hypercube.spark.codegen.WordTypes
 import hypercube.spark.recognise.FlattenedJoins.substitute
 import hypercube.spark.recognise._
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.logical._
 
 /** Sorts the conditions of a plan's conjunctions into filters, equal keys and bounds, and carries them into unions. */
 private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Groupings]) {
@@ -29,7 +28,7 @@ private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Gr
         table.scan.number,
         read,
         table.isRead,
-        rules.obstacles.get(table.scan.number).map(inSqlWords),
+        rules.obstacles.get(table.scan.number).map(_.nodeName),
         groupings.get(table.scan.number).filter(_ => table.isRead))
     }
     ScanGraph(
@@ -39,16 +38,6 @@ private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Gr
       bounds.result(),
       quorums.result(),
       rules.cutsGroups)
-  }
-
-  private def inSqlWords(step: LogicalPlan): String = step match {
-    case _ if !step.expressions.forall(_.deterministic) => "a random value"
-    case _: Aggregate => "an aggregate"
-    case _: Window | _: WindowGroupLimit => "a window"
-    case _: GlobalLimit | _: LocalLimit | _: Offset | _: Tail => "a LIMIT"
-    case join: Join => s"a join (${join.joinType.sql})"
-    case _: Sample => "a sample"
-    case _ => "a later step"
   }
 
   private def witnessesOf(conjunction: Conjunction): Seq[Witness] = conjunction.witnesses.toSeq.flatMap {

@@ -16,10 +16,8 @@ import org.apache.spark.sql.catalyst.plans.logical._
  * leaves the answer as it is. An operator may then make wrong rows, from a group or a right side that has lost some of its
  * own. But the conjunction holds of wrong rows too, so if one reached the answer, all that it depends on would have been
  * needed, and it would be right.
- *
- * @param mayCutGroups if not, nothing passes an aggregate or a window that might then see a part of a group
  */
-private final class WitnessRules(opened: LogicalPlan, mayCutGroups: Boolean) {
+private final class WitnessRules(opened: LogicalPlan) {
   import WitnessRules._
 
   /** One for the whole plan, and one for each part that the plan above it does not vouch for. */
@@ -77,8 +75,8 @@ private final class WitnessRules(opened: LogicalPlan, mayCutGroups: Boolean) {
     case union: Union => united(union, reader)
     case aggregate: Aggregate if aggregate.groupingExpressions.nonEmpty => grouped(aggregate, reader)
     case window: Window =>
-      partitioned(window, window.partitionSpec, IcebergRules.of(window, reader.floors), reader)
-    case top: WindowGroupLimit => partitioned(top, top.partitionSpec, Nil, reader)
+      partitioned(window.child, window.partitionSpec, IcebergRules.of(window, reader.floors), reader)
+    case top: WindowGroupLimit => partitioned(top.child, top.partitionSpec, Nil, reader)
 
     case _ => opaque(plan, reader)
   }
@@ -141,13 +139,12 @@ private final class WitnessRules(opened: LogicalPlan, mayCutGroups: Boolean) {
       key
     })
     val passed = keys.filter(_.references.subsetOf(plain))
+    cutsGroups ||= aggregated.nonEmpty && passed.exists(key => reader.tested(key.exprId))
     val icebergs = IcebergRules.of(aggregate, reader.floors)
-    val cuts = icebergs.nonEmpty || aggregated.nonEmpty && passed.exists(key => reader.tested(key.exprId))
-    through(aggregate, reader, cuts) {
-      val below = reader.below(passed).counting(icebergs, idsIn(aggregate.groupingExpressions))
-      val floors = below.floors ++ IcebergRules.floorsOfWindowsBelow(aggregate, reader.floors)
-      computed(passed, visit(aggregate.child, below.copy(floors = floors)))
-    }
+    cutsGroups ||= icebergs.nonEmpty
+    val below = reader.below(passed).counting(icebergs, idsIn(aggregate.groupingExpressions))
+    val floors = below.floors ++ IcebergRules.floorsOfWindowsBelow(aggregate, reader.floors)
+    computed(passed, visit(aggregate.child, below.copy(floors = floors)))
   }
 
   /**
@@ -155,34 +152,24 @@ private final class WitnessRules(opened: LogicalPlan, mayCutGroups: Boolean) {
    * more than the keys, a witness that is never read finds the rows that matter, and their partitions are looked up.
    */
   private def partitioned(
-      window: UnaryNode,
+      input: LogicalPlan,
       by: Seq[Expression],
       icebergs: Seq[Iceberg],
       reader: Reader): KnownColumns = {
-    val input = window.child
     val keys = by.collect { case UniformKey(key) => key.exprId }
     val tested = reader.tested.intersect(idsIn(input.output))
-    through(window, reader, cuts = reader.isRead && tested.nonEmpty) {
-      if (!reader.isRead) visit(input, reader)
-      else if (tested.subsetOf(keys.toSet))
-        visit(input, reader.counting(icebergs, keys.toSet)).vouchingOnlyFor(keys.toSet)
-      else {
-        val rows = visit(input, reader.copy(isRead = false))
-        val (conjunction, whole) = apart(input, keys.toSet)
-        conjunction.icebergs ++= icebergs
-        lookups += keys.flatMap(key => rows.values.get(key).zip(whole.values.get(key)))
-        whole.vouchingOnlyFor(Set.empty) ++ rows
-      }
+    cutsGroups ||= reader.isRead && tested.nonEmpty
+    if (!reader.isRead) visit(input, reader)
+    else if (tested.subsetOf(keys.toSet))
+      visit(input, reader.counting(icebergs, keys.toSet)).vouchingOnlyFor(keys.toSet)
+    else {
+      val rows = visit(input, reader.copy(isRead = false))
+      val (conjunction, whole) = apart(input, keys.toSet)
+      conjunction.icebergs ++= icebergs
+      lookups += keys.flatMap(key => rows.values.get(key).zip(whole.values.get(key)))
+      whole.vouchingOnlyFor(Set.empty) ++ rows
     }
   }
-
-  /** @param cuts whether what passes the grouping may leave it with a part of a group */
-  private def through(grouping: LogicalPlan, reader: Reader, cuts: Boolean)(pass: => KnownColumns): KnownColumns =
-    if (cuts && !mayCutGroups) opaque(grouping, reader)
-    else {
-      cutsGroups ||= cuts
-      pass
-    }
 }
 
 private object WitnessRules {

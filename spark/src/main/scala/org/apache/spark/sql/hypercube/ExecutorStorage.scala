@@ -13,11 +13,7 @@ import org.apache.spark.storage.{RDDBlockId, StorageLevel, TempLocalBlockId}
 /** @param disk is equal for executors that write to the same one */
 final case class FreeSpace(executor: String, disk: String, bytes: Long)
 
-/**
- * An executor's memory and scratch disk, as Spark manages them.
- *
- * Private in Spark: the memory manager and the block manager. The public way to take memory is a task's, and ours outlives tasks.
- */
+/** An executor's memory and scratch disk, as Spark manages them. */
 final class ExecutorStorage(env: SparkEnv) {
   private val blocks = new AtomicInteger
   private val reservations = TempLocalBlockId(UUID.randomUUID)

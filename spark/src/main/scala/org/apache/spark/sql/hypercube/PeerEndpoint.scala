@@ -16,9 +16,7 @@ final case class PeerAddress(executor: String, host: String, port: Int)
  * Messages between executors. Spark's own endpoints on an executor accept no connections, so this opens one that does,
  * under Spark's authentication and encryption.
  *
- * Private in Spark: its RPC. It has no public channel between executors, and one of our own would need its own security.
- *
- * @param answer is called for one message after another, with its layout or round, and whether it is a request
+ * @param answer is called for one message after another, with the layout that it is for and whether it is a request
  */
 final class PeerEndpoint(env: SparkEnv, answer: (Int, Boolean, Array[Byte]) => Future[Array[Byte]]) {
   private val host = env.blockManager.blockManagerId.host

@@ -1,7 +1,10 @@
 package org.apache.spark.sql.hypercube
 
+import java.util.concurrent.ConcurrentHashMap
+
 import scala.concurrent.{ExecutionContext, Future}
 import scala.concurrent.duration._
+import scala.jdk.CollectionConverters._
 
 import org.apache.spark.SparkEnv
 import org.apache.spark.rpc._
@@ -10,9 +13,6 @@ import org.apache.spark.util.RpcUtils
 /**
  * Messages between the driver and its executors, over Spark's own connections. They travel as bytes, since Spark's RPC
  * threads cannot load classes from an added jar.
- *
- * Private in Spark: its RPC. A plugin's public channel must be set up when the cluster starts, and carries no request from
- * the driver to an executor.
  */
 object RpcEndpoints {
   private val Name = "hypercube"
@@ -22,16 +22,10 @@ object RpcEndpoints {
 
   private case object Ping
 
-  /** The driver's way to one executor, on which Spark manages `memoryBytes`. */
-  final class Mailbox private[RpcEndpoints] (endpoint: RpcEndpointRef, val memoryBytes: Long) {
-    def ask(request: Array[Byte]): Future[Array[Byte]] = endpoint.ask[Array[Byte]](request, Unhurried)
-  }
+  final class Driver(env: SparkEnv, answer: Array[Byte] => Future[Array[Byte]]) {
+    private val mailboxes = new ConcurrentHashMap[String, (RpcEndpointRef, Long)]
+    private val unanswered = new ConcurrentHashMap[Future[_], String]
 
-  /** @param greet is called once for each executor, whose first task waits until the result is complete */
-  final class Driver(
-      env: SparkEnv,
-      greet: (String, Mailbox) => Future[Unit],
-      answer: Array[Byte] => Future[Array[Byte]]) {
     private val endpoint = env.rpcEnv.setupEndpoint(
       Name,
       new IsolatedRpcEndpoint {
@@ -41,12 +35,30 @@ object RpcEndpoints {
           case request: Array[Byte] =>
             answer(request).onComplete(_.fold(context.sendFailure, context.reply))(ExecutionContext.parasitic)
           case (executor: String, mailbox: RpcEndpointRef, memoryBytes: Long) =>
-            greet(executor, new Mailbox(mailbox, memoryBytes))
-              .onComplete(_.fold(context.sendFailure, _ => context.reply(true)))(ExecutionContext.parasitic)
+            mailboxes.put(executor, (mailbox, memoryBytes))
+            context.reply(true)
           case Ping => context.reply(true)
         }
       }
     )
+
+    /** The executors that have run a task of ours and are among `alive`, with the memory that Spark manages on each. */
+    def executors(alive: Set[String]): Map[String, Long] = {
+      mailboxes.keySet.retainAll(alive.asJava)
+      mailboxes.asScala.view.mapValues(_._2).toMap
+    }
+
+    def ask(executor: String, request: Array[Byte]): Future[Array[Byte]] = Option(mailboxes.get(executor)) match {
+      case Some((mailbox, _)) =>
+        val reply = mailbox.ask[Array[Byte]](request, Unhurried)
+        unanswered.put(reply, executor)
+        reply.onComplete(_ => unanswered.remove(reply))(ExecutionContext.parasitic)
+        reply
+      case None => Future.failed(new IllegalStateException(s"Executor $executor is gone"))
+    }
+
+    /** Whether any of the executors has yet to answer a request. */
+    def awaits(executors: Set[String]): Boolean = unanswered.values.asScala.exists(executors)
 
     def ping(): Unit = endpoint.askSync[Boolean](Ping, Unhurried)
   }

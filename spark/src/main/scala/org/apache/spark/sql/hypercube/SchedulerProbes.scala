@@ -14,8 +14,6 @@ import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
 /**
  * Harmless requests to the threads by which Spark schedules. Each returns when its thread has answered or has been seen
  * to do other work, since a request may stand in a long queue. It waits for as long as neither happens.
- *
- * Private in Spark: the scheduler's locks and queues. No public call passes through them and waits for an answer.
  */
 final class SchedulerProbes(context: SparkContext) {
   import SchedulerProbes._

@@ -13,11 +13,7 @@ import org.apache.spark.storage.ShuffleBlockBatchId
 /** An executor that serves shuffle files. */
 final case class ShuffleServer(executor: String, host: String, port: Int)
 
-/**
- * Writes Spark's indexed shuffle files, with a tile for a partition, and reads ranges of them through its transport.
- *
- * Private in Spark: the shuffle's files and their transport. A public shuffle sends each row to one reader, and a tile has many.
- */
+/** Writes Spark's indexed shuffle files, with a tile for a partition, and reads ranges of them through its transport. */
 final class ShuffleFiles(env: SparkEnv) {
   private val resolver = env.shuffleManager.shuffleBlockResolver.asInstanceOf[IndexShuffleBlockResolver]
 

@@ -1,0 +1,113 @@
+package hypercube.cli.night;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
+import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import hypercube.gateway.CodedFailure;
+import java.util.List;
+
+/**
+ * A night at one moment: the contents of night.json. Times count from the night's first start, so they include any
+ * interruption.
+ *
+ * @param error why the night stopped short of all its results
+ */
+@JsonNaming(SnakeCaseStrategy.class)
+@JsonIgnoreProperties(ignoreUnknown = true)
+public record BatchSummary(
+        BatchQueryRecord.Status status,
+        @JsonInclude(JsonInclude.Include.NON_NULL) CodedFailure error,
+        long version,
+        boolean pairwise,
+        boolean reduce,
+        boolean share,
+        long startedEpochMillis,
+        Long deadlineEpochMillis,
+        double seconds,
+        List<BatchQueryRecord> queries) {
+
+    static final String FILE = "night.json";
+
+    @JsonProperty("complete")
+    long complete() {
+        return count(BatchQueryRecord.Status.COMPLETE);
+    }
+
+    @JsonProperty("failed")
+    long failed() {
+        return count(BatchQueryRecord.Status.FAILED);
+    }
+
+    @JsonProperty("missing")
+    long missing() {
+        return queries.size() - complete() - failed();
+    }
+
+    @JsonProperty("completion_seconds_median")
+    Double median() {
+        return completionSecondsAt(0.5);
+    }
+
+    @JsonProperty("completion_seconds_p95")
+    Double percentile95() {
+        return completionSecondsAt(0.95);
+    }
+
+    @JsonProperty("estimated_rows")
+    long estimatedRows() {
+        return queries.stream().mapToLong(BatchQueryRecord::estimatedRows).sum();
+    }
+
+    @JsonProperty("shuffled_rows")
+    long shuffledRows() {
+        return queries.stream().mapToLong(BatchQueryRecord::shuffledRows).sum();
+    }
+
+    @JsonProperty("physical_rows")
+    long physicalRows() {
+        return queries.stream().mapToLong(BatchQueryRecord::physicalRows).sum();
+    }
+
+    @JsonProperty("other_rows")
+    long otherRows() {
+        return queries.stream().mapToLong(BatchQueryRecord::otherRows).sum();
+    }
+
+    @JsonProperty("network_bytes")
+    long networkBytes() {
+        return queries.stream().mapToLong(BatchQueryRecord::networkBytes).sum();
+    }
+
+    public String text() {
+        var text = "%,d of %,d queries complete in %.1f s, from version %d."
+                .formatted(complete(), queries.size(), seconds, version);
+        return complete() == 0
+                ? text
+                : text
+                        + " Half were done after %.1f s, and 95%% after %.1f s. ".formatted(median(), percentile95())
+                        + traffic();
+    }
+
+    private String traffic() {
+        long layoutRows = physicalRows() - shuffledRows();
+        return "The joins shuffled %,d rows (estimate %,d)".formatted(shuffledRows(), estimatedRows())
+                + (layoutRows > 0 ? ", and building the layout moved %,d more".formatted(layoutRows) : "")
+                + ". In all, %,d bytes crossed between machines.".formatted(networkBytes());
+    }
+
+    private long count(BatchQueryRecord.Status status) {
+        return queries.stream().filter(query -> query.status() == status).count();
+    }
+
+    /** By nearest rank, among the complete queries. */
+    private Double completionSecondsAt(double quantile) {
+        var sorted = queries.stream()
+                .filter(query -> query.status() == BatchQueryRecord.Status.COMPLETE)
+                .map(BatchQueryRecord::completionSeconds)
+                .sorted()
+                .toList();
+        return sorted.isEmpty() ? null : sorted.get((int) Math.ceil(quantile * sorted.size()) - 1);
+    }
+}

@@ -1,0 +1,182 @@
+package hypercube.cli.night;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import hypercube.cli.client.BackgroundThreads;
+import hypercube.cli.client.FailoverSession;
+import hypercube.cli.client.GatewaySession;
+import hypercube.cli.client.QueryRequest;
+import hypercube.cli.client.ResultDestination;
+import hypercube.cli.terminal.ProgressLine;
+import hypercube.gateway.CodedFailure;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Takes single queries to their end, whatever fails on the way. The published folder is the only proof that a query is
+ * done, and it can appear only once; so a result is neither lost nor made twice when a gateway or a client dies.
+ */
+final class RetryingQueryRunner {
+    private final ResultDestination out;
+    private final BatchLog logbook;
+    private final RetryPolicy patience;
+    private final ProgressLine progress;
+    private final ResultCopier copier;
+    private final boolean share;
+
+    RetryingQueryRunner(ResultDestination out, BatchLog logbook, BatchOptions terms, ProgressLine progress) {
+        this.out = out;
+        this.logbook = logbook;
+        this.patience = new RetryPolicy(terms.patience(), InstantSource.system());
+        this.progress = progress;
+        this.copier = new ResultCopier(out);
+        this.share = terms.share();
+    }
+
+    Optional<CodedFailure> halt() {
+        return patience.halt();
+    }
+
+    /** Empty if the query is not to be run, because its result is there already or because it is bad. */
+    Optional<PendingQuery> check(BatchQuery assignment, FailoverSession gateways) {
+        return persist(assignment.name(), gateways, () -> {
+            var task = assignment.read();
+            if (adopt(task, gateways)) {
+                return null;
+            }
+            return gateways.whereAllowed(gateways.current(), gateway -> {
+                return task.withDigest(expect(task, gateway).filter(digest -> share));
+            });
+        });
+    }
+
+    /** Checks the query, and tells the engine of it, so that it knows what the batch joins on. Returns the query's digest. */
+    private static Optional<String> expect(PendingQuery task, GatewaySession gateway) {
+        var answer =
+                gateway.call("check", Map.of("sql", task.sql(), "expect", true)).get(0);
+        return Optional.ofNullable(answer.getAs(ResultCopier.DIGEST));
+    }
+
+    /** A query that is quarantined is left out. It meets the same refusal when its turn comes. */
+    static void expectAgain(PendingQuery task, GatewaySession gateway) {
+        try {
+            expect(task, gateway);
+        } catch (CodedException refusal) {
+            if (refusal.code() != ErrorCode.QUERY_SUSPECTED && refusal.code() != ErrorCode.QUERY_QUARANTINED) {
+                throw refusal;
+            }
+        }
+    }
+
+    /** Whether an equal query's result has been published, so that {@link #run} would only copy it. */
+    boolean canCopy(PendingQuery task) {
+        return copier.hasResultFor(task);
+    }
+
+    void run(PendingQuery task, FailoverSession gateways) {
+        persist(task.name(), gateways, () -> {
+            var first = gateways.current();
+            try {
+                return gateways.whereAllowed(first, gateway -> runOnce(task, gateway, gateways));
+            } catch (CodedException failed) {
+                if (failed.code() == ErrorCode.GATEWAY_UNAVAILABLE) {
+                    // Unlike a refusal this counts against the query, so that none is run for ever.
+                    throw new CodedException(ErrorCode.WORKERS_LOST, failed.reason());
+                } else if (failed.code() != ErrorCode.OUTPUT_EXISTS || !adopt(task, gateways)) {
+                    throw failed;
+                }
+                return task;
+            }
+        });
+    }
+
+    void fail(String name, CodedFailure why) {
+        logbook.fail(name, why);
+        progress.note(name + " failed: " + why.message());
+    }
+
+    private <T> Optional<T> persist(String name, FailoverSession gateways, Supplier<T> step) {
+        var failures = new ArrayList<CodedFailure>();
+        while (halt().isEmpty()) {
+            try {
+                var result = Optional.ofNullable(step.get());
+                patience.succeeded();
+                return result;
+            } catch (RuntimeException thrown) {
+                failures.add(CodedFailure.of(thrown));
+            }
+            if (gateways.isClosed()) {
+                patience.interrupted();
+                break;
+            }
+            var pause = patience.pauseAfter(failures);
+            if (pause.isEmpty()) {
+                fail(name, failures.get(failures.size() - 1));
+                break;
+            }
+            BackgroundThreads.pause(pause.get());
+        }
+        return Optional.empty();
+    }
+
+    private PendingQuery runOnce(PendingQuery task, GatewaySession gateway, FailoverSession gateways) {
+        var query = QueryRequest.of(task.sql()).with("analyst", task.analyst());
+        var run = QueryAttempt.begun(query.id(), gateway.name());
+        logbook.record(task.name(), run);
+        try {
+            var report = copier.copy(task, query.id(), gateway, gateways)
+                    .orElseGet(() -> out.resolve(task.name()).publish(gateway, query, this::requireVersion));
+            copier.add(task.name(), report);
+            logbook.complete(task.name(), run.ended(report, System.currentTimeMillis(), null), report);
+            return task;
+        } catch (RuntimeException thrown) {
+            var failure = CodedFailure.of(thrown);
+            logbook.record(task.name(), run.ended(ledgerOf(query, gateway), System.currentTimeMillis(), failure));
+            if (failure.code() == ErrorCode.TOO_FEW_WORKERS) {
+                gateways.moveOnFrom(gateway, failure.message());
+            }
+            throw failure.exception();
+        }
+    }
+
+    private static JsonNode ledgerOf(QueryRequest failed, GatewaySession gateway) {
+        try {
+            return gateway.report(failed.id());
+        } catch (CodedException lostWithTheGateway) {
+            return MissingNode.getInstance();
+        }
+    }
+
+    private boolean adopt(PendingQuery task, FailoverSession gateways) {
+        var published = out.resolve(task.name()).report(gateways);
+        published.ifPresent(report -> {
+            if (!QueryRequest.isRunOf(task.sql(), report.path("id").asText()) || !readsVersion(report)) {
+                throw new CodedException(
+                        ErrorCode.OUTPUT_EXISTS,
+                        "%s holds the result of another text or version of the query. Remove it, and run the night again."
+                                .formatted(out.resolve(task.name())));
+            }
+            copier.add(task.name(), report);
+            logbook.adopt(task.name(), report);
+        });
+        return published.isPresent();
+    }
+
+    private void requireVersion(JsonNode report) {
+        if (!readsVersion(report)) {
+            throw new CodedException(
+                    ErrorCode.FAILED,
+                    "The query read version %s, and the night's is %d."
+                            .formatted(report.get("version"), logbook.version()));
+        }
+    }
+
+    private boolean readsVersion(JsonNode report) {
+        return !report.hasNonNull("version") || report.get("version").asLong() == logbook.version();
+    }
+}

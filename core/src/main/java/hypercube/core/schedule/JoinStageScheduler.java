@@ -1,0 +1,286 @@
+package hypercube.core.schedule;
+
+import hypercube.core.plan.GridPlan;
+import hypercube.core.report.JoinReport;
+import hypercube.core.shuffle.Slice;
+import hypercube.core.shuffle.TileTotals;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides which task joins which slice. The host (Spark) starts a task for each output partition, with no fixed work.
+ * The task asks here for one slice after another, and is given those whose tiles are on its executor. So slices stay
+ * with their tiles wherever the host's scheduler puts the tasks.
+ *
+ * <p>Every slice is in the output exactly once, because of three rules.
+ *
+ * <ol>
+ *   <li>An attempt can finish only by being told that it is done, which <i>commits</i> its partition: every later
+ *       attempt at that partition repeats the same slices.
+ *   <li>If an attempt ends before it has committed, its slices wait again, and it is never told that it is done.
+ *   <li>The last partition is not committed while any slice waits.
+ * </ol>
+ *
+ * <p>The {@link SliceAssigner} chooses which slice comes next.
+ */
+public final class JoinStageScheduler {
+    /** Bounds the cells that executors keep until the query ends, and so the disk that those take. */
+    public static final int MOST_KEPT_CELLS = 16;
+
+    private static final long REAP_EVERY_MILLIS = 50;
+
+    /** What the host engine knows about the cluster. */
+    public interface ClusterView {
+        long millis();
+
+        Set<String> executors();
+
+        /** False if the only executor is the driver itself. */
+        boolean outlivesAnExecutor();
+
+        /**
+         * Those of the tasks that the host no longer counts as running, and whose output it will therefore not take.
+         */
+        Set<Long> ended(Collection<Long> tasks);
+
+        /** Whether idle tasks may keep their slots, so that they can take over at once after a loss. */
+        boolean hasSlotsToSpare();
+
+        /** Whether another round has run beside this one. */
+        boolean hasRunConcurrently();
+
+        /** Whether the executor has been far slower than the others at work that is the same for all. */
+        boolean isSlow(String executor);
+    }
+
+    private final ClusterView cluster;
+    private final FetchGroupQueue groups;
+    private final ShuffleAccounting accounting;
+    private final OutputPartitionTracker partitions;
+    private final RetryBudget budget;
+    private final ClusterMembership membership;
+    private final SpeculationPolicy speculation;
+    private final JoinEventLog events;
+    private final SliceAssigner assigner;
+    private final Set<TaskAttempt> revoked = new HashSet<>();
+    /**
+     * Attempts whose consumer stopped reading, as under a LIMIT that is met. While there is one, no more output is
+     * needed. Each keeps its slices until its own output is asked for again.
+     */
+    private final Set<TaskAttemptState> stoppedEarly = new HashSet<>();
+
+    private long reapedMillis;
+
+    public JoinStageScheduler(GridPlan plan, TileTotals totals, SchedulingOptions options, ClusterView cluster) {
+        int executors = cluster.executors().size();
+        int slots = Math.max(options.slots(), ExposureLimit.fewestPartitions(executors));
+        this.cluster = cluster;
+        this.membership = new ClusterMembership(cluster, options.machines());
+        this.groups = new FetchGroupQueue(plan, totals, options.slicesPerCell());
+        this.partitions = new OutputPartitionTracker(Math.max(1, Math.min(slots, groups.slices())), cluster);
+        this.accounting = cluster.outlivesAnExecutor()
+                ? new ShuffleAccounting(
+                        groups.owedRows(),
+                        ExposureLimit.unavoidableExposure(groups, executors, partitions.size()),
+                        options.breakableShare())
+                : new ShuffleAccounting(groups.owedRows(), 0, 0);
+        this.budget = new RetryBudget(accounting, groups, partitions, membership);
+        this.speculation = new SpeculationPolicy(cluster, budget);
+        this.events = new JoinEventLog(cluster);
+        this.assigner = new SliceAssigner(cluster, budget, speculation, events);
+    }
+
+    public int partitions() {
+        return partitions.size();
+    }
+
+    /** Exactly the rows that the cells fetch if nothing fails, plus a reserve on a very small cluster. */
+    public long estimatedRows() {
+        return accounting.estimate();
+    }
+
+    public long[] cellRows() {
+        return groups.cellRows();
+    }
+
+    /** The partitions that are not yet committed. With none, the join is finished. */
+    public synchronized int openPartitions() {
+        return partitions.uncommitted();
+    }
+
+    public synchronized boolean hasUnattendedWork() {
+        return stoppedEarly.isEmpty() && !groups.unattended().isEmpty();
+    }
+
+    public synchronized double progress() {
+        return speculation.progress();
+    }
+
+    public synchronized JoinReport report(int workerCount, int round, Map<String, Long> phaseMillis) {
+        return new JoinReport(
+                workerCount,
+                round,
+                accounting.rows(),
+                accounting.bytes(),
+                Arrays.stream(groups.cellRows()).boxed().toList(),
+                Arrays.stream(speculation.cellMillis()).boxed().toList(),
+                phaseMillis,
+                events.all());
+    }
+
+    public synchronized void note(String what) {
+        events.note(what);
+    }
+
+    /**
+     * Finishes the attempt's slices, if it has any, and says what to do next.
+     *
+     * @param held the ids of the fetch groups that the attempt's executor holds
+     */
+    public synchronized SchedulerReply claim(TaskAttempt attempt, Set<Integer> held) {
+        speculation.start();
+        OutputPartition partition = partitions.of(attempt);
+        // A committed partition is asked for again after a loss. Count all lost work before consulting the budget.
+        if (partition.committed != null && !partitions.attempts().containsKey(attempt)
+                || cluster.millis() - reapedMillis >= REAP_EVERY_MILLIS) {
+            reap();
+        }
+        if (revoked.contains(attempt)) {
+            return new SchedulerReply.Revoked();
+        }
+        TaskAttemptState state = partitions.attempts().computeIfAbsent(attempt, TaskAttemptState::new);
+        finishSlice(state);
+        if (partition.committed != null) {
+            // While a duplicate waited, the first attempt finished. The host will ask again only if it must.
+            return state.duplicate ? partitions.decline(state) : assigner.repeat(state, partition, held);
+        }
+        if (partition.owner != null && partition.owner != state) {
+            if (!stoppedEarly.contains(partition.owner)) {
+                state.duplicate = true;
+                return partition.owner.attempt.task() == attempt.task()
+                        ? new SchedulerReply.Revoked()
+                        : speculation.waitAWhile();
+            }
+            revoke(partition.owner);
+        }
+        partition.owner = state;
+        return stoppedEarly.isEmpty() ? assigner.assign(state, held) : partitions.commit(state);
+    }
+
+    /**
+     * Adds up to so many slices to the one that the attempt has just claimed, so that short slices do not cost a request
+     * each. They use the same tiles, and the attempt must join them all before it claims again.
+     */
+    public synchronized List<Slice> extend(TaskAttempt attempt, int most) {
+        TaskAttemptState state = partitions.attempts().get(attempt);
+        return state == null ? List.of() : assigner.extend(state, most);
+    }
+
+    /** The attempt failed. Its executor keeps the group that it was in. */
+    public synchronized void failed(TaskAttempt attempt) {
+        TaskAttemptState state = partitions.attempts().get(attempt);
+        if (state != null) {
+            if (state.group != null) {
+                state.group.holders.add(attempt.executor());
+            }
+            giveBack(List.of(state));
+        }
+    }
+
+    /** The attempt succeeded without reading to the end. */
+    public synchronized void stoppedEarly(TaskAttempt attempt) {
+        TaskAttemptState state = partitions.attempts().remove(attempt);
+        if (state != null) {
+            finishSlice(state);
+            if (partitions.of(attempt).owner == state) {
+                stoppedEarly.add(state);
+            }
+        }
+    }
+
+    /** Charges rows that are fetched a second time because they arrived damaged. False if that cannot be afforded. */
+    public synchronized boolean refetch(String executor, long rows, long bytes) {
+        if (rows > budget.rows()) {
+            return false;
+        }
+        accounting.charge(executor, rows, bytes);
+        return true;
+    }
+
+    /**
+     * The run is over, and the executors have dropped their groups. Whatever is claimed later belongs to another run.
+     */
+    public synchronized void dropped() {
+        accounting.renew();
+    }
+
+    private void finishSlice(TaskAttemptState state) {
+        FetchGroup group = leave(state);
+        if (group != null) {
+            speculation.finished(state, group);
+        }
+        state.arrivingRows = 0;
+    }
+
+    private FetchGroup leave(TaskAttemptState state) {
+        FetchGroup group = state.group;
+        if (group != null) {
+            state.group = null;
+            group.attempts--;
+            groups.review(group);
+        }
+        return group;
+    }
+
+    private void reap() {
+        reapedMillis = cluster.millis();
+        List<TaskAttemptState> dead = partitions.dead();
+        Set<String> executors = cluster.executors();
+        membership.review(executors);
+        accounting
+                .retain(executors)
+                .forEach(executor -> note("Executor %s is lost, and its slices wait for others".formatted(executor)));
+        giveBack(dead);
+    }
+
+    /**
+     * Returns the slices of dead attempts to the queue. Lost groups are cut up, so that several survivors can each take
+     * a part and fetch only that.
+     */
+    private void giveBack(List<TaskAttemptState> dead) {
+        Set<FetchGroup> orphans = new LinkedHashSet<>();
+        dead.forEach(state -> orphans.addAll(revoke(state)));
+        for (FetchGroup group : orphans) {
+            // A helper that had come to the group would otherwise be left with all of it.
+            boolean deserted = group.attempts == 0 || dead.contains(group.first);
+            if (deserted
+                    && Collections.disjoint(group.holders, cluster.executors())
+                    && partitions.attempts().size() > 1) {
+                assigner.cut(group, membership.hasLost() ? budget.forCutting(group) : budget.beyondCover());
+            }
+        }
+    }
+
+    /** Returns the groups that have slices waiting again. */
+    private List<FetchGroup> revoke(TaskAttemptState state) {
+        revoked.add(state.attempt);
+        stoppedEarly.remove(state);
+        boolean owner = partitions.of(state.attempt).owner == state;
+        leave(state);
+        partitions.dismiss(state);
+        if (!owner) {
+            return List.of();
+        }
+        for (AssignedSlice taken : state.taken) {
+            taken.group().waiting.add(taken.slice());
+            groups.review(taken.group());
+        }
+        return state.taken.stream().map(AssignedSlice::group).distinct().toList();
+    }
+}

@@ -1,0 +1,86 @@
+package hypercube.core.schedule;
+
+/**
+ * The rows that may be fetched beyond the plan without breaking the promise of 1.5 times the estimate. It decides how
+ * many of them each purpose may use, so that enough remain to recover from the loss of an executor.
+ */
+record RetryBudget(
+        ShuffleAccounting accounting,
+        FetchGroupQueue groups,
+        OutputPartitionTracker partitions,
+        ClusterMembership membership) {
+    /** The fraction of the estimate that may be fetched merely to finish sooner. */
+    private static final double SPARE = 0.08;
+
+    /** The same, together with what a loss has cost. The rest is left for further losses. */
+    private static final double SPARE_AFTER_LOSS = 0.3;
+
+    /** One machine that is cut off can cost this many executors' outputs: its own twice, and one that it accuses. */
+    private static final int OUTPUTS_IN_DOUBT = 3;
+
+    /** Cutting a cell for a handful of survivors fetches it about this many more times. */
+    private static final int SHARING_COPIES = 3;
+
+    /** The rows that may be fetched beyond those which the waiting groups need. */
+    long rows() {
+        return accounting.left() - groups.owedRows();
+    }
+
+    /** What is left if each partition that was committed on a lost executor fetches its groups for itself. */
+    long afterOrphans() {
+        return rows() - partitions.orphanedRows();
+    }
+
+    /** The rows that may still be fetched merely to finish sooner. */
+    long spare() {
+        double spare = membership.hasLost() ? SPARE_AFTER_LOSS : SPARE;
+        return (long) ((1 + spare) * accounting.estimate()) - accounting.rows() - groups.owedRows();
+    }
+
+    /** The rows that can be spent while enough remain to recover from the loss of any one executor. */
+    long beyondCover() {
+        return afterOrphans() - costOfLosing(accounting.largestExposure());
+    }
+
+    /**
+     * The rows that may be spent on cutting up a lost group. A small cluster gives up its cover for a second loss here,
+     * since one survivor alone would take too long.
+     */
+    long forCutting(FetchGroup lost) {
+        long cushion = Math.max(accounting.largestExposure() / 4, costOfLosing(0));
+        return Math.max(beyondCover(), Math.min(afterOrphans() - cushion, SHARING_COPIES * lost.rows()));
+    }
+
+    /**
+     * The rows that this executor may fetch to help another. The loss of any executor must stay covered, including that
+     * of the helper with what it is about to fetch.
+     */
+    long forHelpFrom(String executor) {
+        return Math.min(
+                rows() - costOfLosing(accounting.largestExposure()),
+                (rows() - costOfLosing(accounting.exposure(executor))) / 2);
+    }
+
+    /** Whether the executor could be lost without exhausting the budget, after it has fetched the group. */
+    boolean covers(String executor, FetchGroup group) {
+        return costOfLosing(accounting.exposure(executor) + group.rows()) <= rows();
+    }
+
+    boolean coversAnyLoss() {
+        return beyondCover() >= 0;
+    }
+
+    /**
+     * Whether its executor should hold on to the group until the query ends. The host may ask for a living executor's
+     * output again, because another executor reported that it could not reach it. Making that output again must then
+     * fetch no row.
+     */
+    boolean isWorthKeeping(FetchGroup group) {
+        return JoinStageScheduler.MOST_KEPT_CELLS * groups.cellRows()[group.cell] > accounting.estimate()
+                && OUTPUTS_IN_DOUBT * accounting.mostAtStake() > rows();
+    }
+
+    private long costOfLosing(long exposure) {
+        return accounting.costOfLosing(exposure, groups.owedRows() + partitions.arrivingRows());
+    }
+}

@@ -1,0 +1,112 @@
+package hypercube.core.schedule;
+
+import hypercube.core.shuffle.FetchManifest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Counts the rows that a round shuffles, and enforces the limit of 1.5 times the estimate. Rows are counted when their
+ * fetch is granted, since a dead executor reports nothing.
+ */
+final class ShuffleAccounting {
+    private static final double PROMISE = 1.5;
+
+    private final long plannedRows;
+    private final long unavoidableExposure;
+    private final double breakableShare;
+    private final long estimate;
+    private final Map<String, Long> byExecutor = new HashMap<>();
+    private long limit;
+    private long rows;
+    private long bytes;
+
+    /**
+     * The estimate is the planned rows, unless losing one executor may cost over half of them. Then it includes a
+     * reserve, so that the promise also covers that loss.
+     */
+    ShuffleAccounting(long plannedRows, long unavoidableExposure, double breakableShare) {
+        this.plannedRows = plannedRows;
+        this.unavoidableExposure = unavoidableExposure;
+        this.breakableShare = breakableShare;
+        long withLoss = plannedRows + costOfLosing(unavoidableExposure, plannedRows);
+        this.estimate = Math.max(plannedRows, (long) Math.ceil(withLoss / PROMISE));
+        this.limit = (long) (PROMISE * estimate);
+    }
+
+    long estimate() {
+        return estimate;
+    }
+
+    long rows() {
+        return rows;
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    /** The rows that may still be granted. */
+    long left() {
+        return limit - rows;
+    }
+
+    /** The rows that an executor has fetched. */
+    long exposure(String executor) {
+        return byExecutor.getOrDefault(executor, 0L);
+    }
+
+    /** The executors that have fetched anything. */
+    Set<String> exposed() {
+        return byExecutor.keySet();
+    }
+
+    long largestExposure() {
+        return byExecutor.values().stream().mapToLong(some -> some).max().orElse(0);
+    }
+
+    /** The most rows that one executor holds, or may come to hold. */
+    long mostAtStake() {
+        return Math.max(unavoidableExposure, largestExposure());
+    }
+
+    /**
+     * The rows that losing an executor would cost: its own, and its part of the others' fetches among those
+     * {@code yetToArrive}.
+     */
+    long costOfLosing(long exposure, long yetToArrive) {
+        return exposure + (long) (breakableShare * Math.max(0, Math.min(plannedRows - exposure, yetToArrive)));
+    }
+
+    void charge(String executor, long moreRows, long moreBytes) {
+        if (moreRows > left()) {
+            throw new IllegalStateException("%d rows were granted with only %d left".formatted(moreRows, left()));
+        }
+        rows += moreRows;
+        bytes += moreBytes;
+        byExecutor.merge(executor, moreRows, Long::sum);
+    }
+
+    /**
+     * Raises the limit for a repeat of a finished join. That belongs to another query, and is no part of this one's
+     * promise.
+     */
+    void allow(FetchManifest again) {
+        limit += again.rows();
+    }
+
+    /** Restores the whole retry budget, for a run that follows one which failed or was cancelled. */
+    void renew() {
+        limit = rows + (long) (PROMISE * estimate);
+    }
+
+    /** Forgets what the executors that are no longer alive had fetched, and returns those executors. */
+    List<String> retain(Set<String> living) {
+        List<String> lost = exposed().stream()
+                .filter(executor -> !living.contains(executor))
+                .toList();
+        lost.forEach(byExecutor::remove);
+        return lost;
+    }
+}

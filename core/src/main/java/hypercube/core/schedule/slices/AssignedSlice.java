@@ -1,6 +1,0 @@
-package hypercube.core.schedule.slices;
-
-import hypercube.core.shuffle.Slice;
-
-/** A slice that an attempt was given, and the fetch group that has its tiles. */
-record AssignedSlice(FetchGroup group, Slice slice) {}

@@ -1,0 +1,2 @@
+/** How gateways share the cluster's executors. */
+package hypercube.gateway.executors;

@@ -1,0 +1,155 @@
+package hypercube.gateway.sql;
+
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.ExprId;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
+import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
+import org.apache.spark.sql.catalyst.plans.logical.Sample;
+import org.apache.spark.sql.catalyst.plans.logical.SubqueryAlias;
+import org.apache.spark.sql.catalyst.trees.TreePattern;
+import org.apache.spark.sql.catalyst.util.DateTimeUtils;
+import org.apache.spark.sql.classic.Dataset;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DatetimeType;
+import org.apache.spark.sql.types.Decimal;
+import org.apache.spark.sql.types.Metadata;
+import org.apache.spark.sql.types.StringType;
+import org.apache.spark.unsafe.types.CalendarInterval;
+import org.apache.spark.unsafe.types.UTF8String;
+import scala.Enumeration;
+import scala.Product;
+
+/**
+ * A hash that two queries have in common only if the result of one is a correct result of the other, on any gateway.
+ *
+ * <p>It covers every field of the analysed plan, the snapshots that it reads, and the session's SQL settings. So spacing,
+ * comments and the aliases of tables make no difference, and the names of columns do. Spark's canonical form would not do:
+ * it drops names, and reorders sums and conjunctions, whose order decides rounding and errors.
+ *
+ * <p>A query has no digest if it depends on chance, the clock or the user, or if its plan holds an object of a kind that
+ * is not known here, such as a listing of files.
+ */
+final class PlanDigest {
+    private static final String SNAPSHOT = "hypercube.snapshot";
+
+    private final Hasher hasher = Hashing.sha256().newHasher();
+
+    /** Each analysis numbers columns and CTEs anew, so they are hashed by the order in which they first appear. */
+    private final Map<Object, Integer> ordinals = new HashMap<>();
+
+    private PlanDigest() {}
+
+    static Optional<String> of(Dataset<?> query) {
+        var digest = new PlanDigest();
+        var settings = new TreeMap<>(asJava(query.sparkSession().conf().getAll()));
+        settings.keySet().removeIf(key -> !key.startsWith("spark.sql."));
+        boolean whole = digest.add(settings.toString())
+                && digest.add(query.schema())
+                && digest.add(query.queryExecution().analyzed());
+        return whole ? Optional.of(digest.hasher.hash().toString()) : Optional.empty();
+    }
+
+    /** False if the part leaves the query without a digest. */
+    private boolean add(Object part) {
+        if (part instanceof SubqueryAlias alias) {
+            return add(alias.child());
+        }
+        addText(
+                part instanceof scala.collection.Seq || part == null
+                        ? ""
+                        : part.getClass().getName());
+        if (part == null || isPlainValue(part)) {
+            return addText(String.valueOf(part));
+        } else if (part instanceof UTF8String text) {
+            return add(text.getBytes());
+        } else if (part instanceof byte[] bytes) {
+            return addText(HexFormat.of().formatHex(bytes));
+        } else if (part instanceof DataType type) {
+            return addText(type.json());
+        } else if (part instanceof ExprId column) {
+            return addOrdinalOf(column);
+        } else if (part instanceof scala.collection.Seq<?> elements) {
+            return addAll(asJava(elements));
+        } else if (part instanceof GenericInternalRow row) {
+            return addAll(Arrays.asList(row.values()));
+        } else if (part instanceof DataSourceV2Relation scan) {
+            String snapshot = scan.table().properties().get(SNAPSHOT);
+            return snapshot != null && scan.options().isEmpty() && add(snapshot) && add(scan.output());
+        }
+        return part instanceof Product node && !varies(node) && addFieldsOf(node);
+    }
+
+    private boolean addFieldsOf(Product node) {
+        for (int field = 0; field < node.productArity(); field++) {
+            Object value = node.productElement(field);
+            boolean numbersACte =
+                    (node instanceof CTERelationDef || node instanceof CTERelationRef) && value instanceof Long;
+            if (!(numbersACte ? addOrdinalOf(value) : add(value))) {
+                return false;
+            }
+        }
+        // Spark keeps a column's identity outside of its fields.
+        return !(node instanceof NamedExpression column) || add(column.exprId());
+    }
+
+    private boolean addAll(Collection<?> parts) {
+        return add(parts.size()) && parts.stream().allMatch(this::add);
+    }
+
+    private boolean addOrdinalOf(Object identifier) {
+        return add(ordinals.computeIfAbsent(identifier, first -> ordinals.size()));
+    }
+
+    private boolean addText(String text) {
+        hasher.putInt(text.length()).putUnencodedChars(text);
+        return true;
+    }
+
+    /** Whether its text tells it from every other value of its class. */
+    private static boolean isPlainValue(Object part) {
+        return part instanceof String
+                || part instanceof Number
+                || part instanceof Boolean
+                || part instanceof Character
+                || part instanceof Decimal
+                || part instanceof CalendarInterval
+                || part instanceof Metadata
+                || part instanceof Enum
+                || part instanceof Enumeration.Value;
+    }
+
+    private static boolean varies(Product node) {
+        return node instanceof Sample
+                || node instanceof Cast cast && mayReadTheClock(cast)
+                || node instanceof Expression expression
+                        && (!expression.deterministic() || expression.containsPattern(TreePattern.CURRENT_LIKE()));
+    }
+
+    /** Spark casts the constants 'now', 'today' and their like to the time at which the query runs. */
+    private static boolean mayReadTheClock(Cast cast) {
+        Expression text = cast.child();
+        if (!(cast.dataType() instanceof DatetimeType && text.dataType() instanceof StringType && text.foldable())) {
+            return false;
+        }
+        return !(text instanceof Literal)
+                || DateTimeUtils.convertSpecialDate(text.toString(), ZoneOffset.UTC)
+                        .isDefined();
+    }
+}

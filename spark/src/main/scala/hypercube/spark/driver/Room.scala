@@ -1,0 +1,86 @@
+package hypercube.spark.driver
+
+import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
+
+import hypercube.core.plan.{ClusterCapacity, GridPlan}
+import hypercube.core.schedule.{JoinStageScheduler, SchedulingOptions}
+import hypercube.core.shuffle.TileTotals
+
+/** How much of the cluster a round may reckon with, and how finely its work is dealt out there. */
+private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
+  def capacity: ClusterCapacity = {
+    val machines = math.max(1, runtime.scheduler.executors.size)
+    val cores = math.max(1, runtime.scheduler.slots / machines)
+    val queries = crowd.max(1).min(Room.LargestCrowd)
+    val memory = runtime.memoryForCells.values.minOption.getOrElse(1L << 30) / Seq(cores, queries, 2).min
+    new ClusterCapacity(conf.workers.toJavaPrimitive, machines, cores, conf.cellBytes.getOrElse(memory), queries)
+  }
+
+  /** Little work gets few tasks and slices, since each has a price; much work gets enough to end evenly. */
+  def place(
+      plan: GridPlan,
+      totals: TileTotals,
+      capacity: ClusterCapacity,
+      hasRunConcurrently: () => Boolean): JoinStageScheduler = {
+    val cells = plan.grid.cells.size
+    val slots = capacity.machines * capacity.cores
+    val worthwhile = math.min(1e6, plan.workNanos / Room.TaskNanos / (if (capacity.queries > 1) 8 else 1)).toInt
+    val partitionCount = math.min(slots, math.max(worthwhile, math.min(cells, math.min(3, capacity.machines))))
+    val slices =
+      conf.slices.getOrElse(math.min(worthwhile, Room.SlicesPerPartition * math.max(partitionCount, cells)) / cells)
+    val lingers = capacity.machines > 1 && worthwhile > 4 * slots
+    val options = new SchedulingOptions(
+      math.max(1, slices),
+      math.max(partitionCount, conf.slices.fold(1)(math.min(slots, _))),
+      capacity.machines,
+      if (totals.rows.values.sum > Room.AtOnceRows * capacity.machines) 1.0 / capacity.machines else 0
+    )
+    new JoinStageScheduler(plan, totals, options, new Room.Cluster(runtime, lingers, hasRunConcurrently))
+  }
+
+  /**
+   * What cells may put on disk for each byte of the tiles. Few cells are all kept there, in case an output is lost. Of
+   * many that are too large for memory, each slot has one at a time.
+   */
+  def spilledPerTileByte(plan: GridPlan, capacity: ClusterCapacity): Double = {
+    val cells = plan.grid.cells.size
+    val areKept = !runtime.context.isLocal && cells <= JoinStageScheduler.MOST_KEPT_CELLS
+    val spilled =
+      if (areKept) cells else if (plan.outOfCoreSlices > 0) cells.min(capacity.machines * capacity.cores) else 0
+    plan.copies * spilled / cells
+  }
+
+  /** For given workers, the plan does not depend on what else happens to be running. */
+  private def crowd: Int = if (conf.workers.isDefined) 1 else runtime.traffic.size
+}
+
+private object Room {
+  val TaskNanos = 15e6
+
+  /** Reckoning with a larger one only makes the last query run long. */
+  private val LargestCrowd = 8
+
+  private val SlicesPerPartition = 6
+
+  /** A mapper with fewer rows has one segment, which is asked for all at once. */
+  private val AtOnceRows = 1000000L
+
+  private final class Cluster(runtime: DriverRuntime, lingers: Boolean, concurrent: () => Boolean)
+      extends JoinStageScheduler.ClusterView {
+    override def millis: Long = System.nanoTime / 1000000 + Cluster.Epoch
+    override def executors: java.util.Set[String] = runtime.scheduler.executors.asJava
+    override def outlivesAnExecutor: Boolean = !runtime.context.isLocal
+    override def hasSlotsToSpare: Boolean = lingers && runtime.traffic.size == 1
+    override def hasRunConcurrently: Boolean = concurrent()
+    override def isSlow(executor: String): Boolean = runtime.slowExecutors.has(executor)
+    override def ended(tasks: java.util.Collection[java.lang.Long]): java.util.Set[java.lang.Long] =
+      runtime.scheduler.ended(tasks.asScala.map(Long.unbox)).map(Long.box).asJava
+  }
+
+  private object Cluster {
+
+    /** Times are told by the calendar and kept by a clock that nobody sets. */
+    private val Epoch = System.currentTimeMillis - System.nanoTime / 1000000
+  }
+}

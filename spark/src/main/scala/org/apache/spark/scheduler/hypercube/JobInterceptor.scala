@@ -1,0 +1,53 @@
+package org.apache.spark.scheduler.hypercube
+
+import java.util.Properties
+
+import org.apache.spark.SparkContext
+import org.apache.spark.scheduler._
+
+/**
+ * Sees jobs and cancellations on their way to Spark's scheduler, on the thread that sends them.
+ *
+ * A listener cannot do this. It hears of a job only after the job has begun, and never hears of a cancellation that
+ * finds no running job, which is the case for much of the time that a join is being prepared.
+ */
+abstract class JobInterceptor {
+
+  /** Must call `submit` once. */
+  protected def submitting(job: SparkJob, submit: () => Unit): Unit
+
+  /** @param isMeant tells from a thread's local properties whether its work is to stop */
+  protected def cancelling(isMeant: Properties => Boolean, reason: String): Unit
+
+  final def install(context: SparkContext): Unit = {
+    val scheduler = context.dagScheduler
+    val loop = scheduler.eventProcessLoop
+    scheduler.eventProcessLoop = new DAGSchedulerEventProcessLoop(scheduler) {
+      override def stop(): Unit = loop.stop()
+
+      override def post(event: DAGSchedulerEvent): Unit = event match {
+        case JobSubmitted(_, rdd, _, _, _, waiter: JobWaiter[_], _, properties) =>
+          submitting(new SparkJob(context, waiter, Seq(rdd), Nil, properties), () => loop.post(event))
+        case MapStageSubmitted(_, shuffle, _, waiter: JobWaiter[_], _, properties) =>
+          submitting(new SparkJob(context, waiter, Seq(shuffle.rdd), Seq(shuffle), properties), () => loop.post(event))
+        case _ =>
+          loop.post(event)
+          noticeCancellation(event)
+      }
+    }
+  }
+
+  private def noticeCancellation(event: DAGSchedulerEvent): Unit = event match {
+    case JobGroupCancelled(group, _, reason) =>
+      cancelling(
+        _.getProperty(SparkContext.SPARK_JOB_GROUP_ID) == group,
+        reason.getOrElse(s"The job group $group was cancelled."))
+    case JobTagCancelled(tag, reason, _) =>
+      cancelling(
+        _.getProperty(SparkContext.SPARK_JOB_TAGS, "").split(SparkContext.SPARK_JOB_TAGS_SEP).contains(tag),
+        reason.getOrElse(s"The jobs with the tag $tag were cancelled.")
+      )
+    case AllJobsCancelled => cancelling(_ => true, "All jobs were cancelled.")
+    case _ =>
+  }
+}

@@ -1,0 +1,53 @@
+package org.apache.spark.scheduler.hypercube
+
+import java.util.Properties
+import java.util.concurrent.{CompletableFuture, TimeUnit}
+
+import scala.concurrent.{ExecutionContext, Future, Promise}
+
+import org.apache.spark.{ShuffleDependency, SparkContext}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.{JobWaiter, TaskSchedulerImpl}
+import org.apache.spark.sql.hypercube.Lineage
+
+/** A job that is being submitted to Spark, with all the RDDs and shuffles that it may compute or read. */
+final class SparkJob private[hypercube] (
+    context: SparkContext,
+    waiter: JobWaiter[_],
+    results: Seq[RDD[_]],
+    outputs: Seq[ShuffleDependency[_, _, _]],
+    submittedWith: Properties) {
+
+  /** The local properties of the thread that submitted it. */
+  val properties: Properties = Option(submittedWith).getOrElse(new Properties)
+
+  val rdds: Seq[RDD[_]] = Lineage.of(results: _*)
+
+  def shuffles: Seq[ShuffleDependency[_, _, _]] =
+    outputs ++ rdds.flatMap(_.dependencies).collect { case shuffle: ShuffleDependency[_, _, _] => shuffle }
+
+  def outcome: Future[Unit] = waiter.completionFuture
+
+  def cancel(reason: String): Unit = waiter.cancel(Some(reason))
+
+  /** Completes when the job has ended and its last task has too. A task that is killed may write files until then. */
+  def drained: Future[Unit] = {
+    val done = Promise[Unit]()
+    def check(afterMillis: Long): Unit = CompletableFuture
+      .delayedExecutor(afterMillis, TimeUnit.MILLISECONDS, _.run())
+      .execute(() => if (hasRunningTasks) check(SparkJob.PollMillis) else done.success(()))
+    outcome.onComplete(_ => check(0))(ExecutionContext.parasitic)
+    done.future
+  }
+
+  /** Spark gives a set of tasks its job's number as its priority. */
+  private def hasRunningTasks: Boolean = !context.isStopped && (context.taskScheduler match {
+    case scheduler: TaskSchedulerImpl =>
+      scheduler.taskIdToTaskSetManager.values.stream.anyMatch(_.priority == waiter.jobId)
+    case _ => false
+  })
+}
+
+private object SparkJob {
+  private val PollMillis = 50L
+}

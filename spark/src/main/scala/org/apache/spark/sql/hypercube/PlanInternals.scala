@@ -1,0 +1,101 @@
+package org.apache.spark.sql.hypercube
+
+import hypercube.spark.recognise.OptimizerBarrier
+import org.apache.spark.sql.catalyst.QueryPlanningTracker
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.trees.TreePattern.{LIMIT, OFFSET}
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.execution.{QueryExecution, SparkPlan, SQLExecution}
+import org.apache.spark.sql.types.ObjectType
+
+object PlanInternals {
+
+  /**
+   * Hands a part of an analysed query back to Spark, to be optimised and planned by itself. A LIMIT must not come to lie
+   * at its top, where Spark keeps the order of the sort below only for rows that are collected.
+   */
+  def resume(session: SparkSession, part: LogicalPlan): QueryExecution = {
+    val aligned = withAlignedExists(notCollected(part))
+    aligned.setAnalyzed()
+    new QueryExecution(session, aligned, refreshPhaseEnabled = false)
+  }
+
+  /** As [[resume]], for a plan that has been optimised to the end. */
+  def physical(session: SparkSession, optimised: LogicalPlan): SparkPlan = {
+    val plan = notCollected(optimised)
+    plan.setAnalyzed()
+    new QueryExecution(session, plan, refreshPhaseEnabled = false) {
+      override def optimizedPlan: LogicalPlan = plan
+    }.executedPlan
+  }
+
+  /** What the optimiser was given, if this is the optimised plan of the SQL execution that the thread works for. */
+  def beforeOptimising(session: SparkSession, optimised: LogicalPlan): Option[LogicalPlan] = for {
+    id <- Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
+    query <- Option(SQLExecution.getQueryExecution(id.toLong))
+    if query.tracker.phases.contains(QueryPlanningTracker.OPTIMIZATION) && query.optimizedPlan == optimised
+  } yield query.withCachedData
+
+  /** The values under the names and ids of these columns. Spark refuses an alias that has the id of its own child. */
+  def asColumns(values: Seq[Expression], columns: Seq[Attribute]): Seq[NamedExpression] = values.zip(columns).map {
+    case (same: Attribute, column) if same.exprId == column.exprId => same
+    case (value, column) => Alias(value, column.name)(column.exprId)
+  }
+
+  private def notCollected(part: LogicalPlan): LogicalPlan =
+    if (part.containsAnyPattern(LIMIT, OFFSET)) OptimizerBarrier(part) else part
+
+  /**
+   * Spark keeps only those columns of an EXISTS that equal a column of its join condition in every detail. A first
+   * optimisation may change details such as the qualifier, and the second would then drop a column that is needed.
+   */
+  private def withAlignedExists(part: LogicalPlan): LogicalPlan =
+    part.transformAllExpressions { case exists: Exists =>
+      val current = AttributeMap(exists.plan.output.map(column => column -> column))
+      exists.copy(joinCond = exists.joinCond.map(_.transform { case column: Attribute =>
+        current.getOrElse(column, column)
+      }))
+    }
+
+  /** Whether the part belongs to a correlated subquery, and refers to the row that the subquery is run for. */
+  def readsOuterRows(part: LogicalPlan): Boolean =
+    part.exists(_.expressions.exists(_.exists(_.isInstanceOf[OuterReference])))
+
+  /**
+   * Spark renumbers each query's WITH definitions from 0, and takes a new number for an old one if a nested WITH meets
+   * both. A JVM's first queries could then read the wrong definition, so the old numbers start far above the new.
+   */
+  def avoidCteIdClashes(): Unit = CTERelationDef.curId.accumulateAndGet(1L << 32, math.max)
+
+  /** Whether Spark will read the whole of this part from its cache. */
+  def isCached(session: SparkSession, part: LogicalPlan): Boolean = {
+    val cache = session.sharedState.cacheManager
+    !cache.isEmpty && cache.useCachedData(part).isInstanceOf[InMemoryRelation]
+  }
+
+  /** The objects that pass between the steps of a typed Dataset cannot be stored as rows. */
+  def holdsNoJvmObjects(part: LogicalPlan): Boolean = !part.output.exists(_.dataType.isInstanceOf[ObjectType])
+
+  /** Whether the part can be computed by itself, and its rows stored. */
+  def isStorable(part: LogicalPlan): Boolean = holdsNoJvmObjects(part) && isSelfContained(part)
+
+  /** Whether `Dataset.observe` collects metrics in the part. Spark looks for them only in the query's own plan. */
+  def isObserved(part: LogicalPlan): Boolean = part.exists(_.isInstanceOf[CollectMetrics])
+
+  /** Whether the part can be resumed: it has no tie to an outer row, a WITH, a recursion or an observer outside it. */
+  def isSelfContained(part: LogicalPlan): Boolean =
+    !readsOuterRows(part) && !isObserved(part) && !part.exists(_.isInstanceOf[DomainJoin]) && {
+      val nodes = part.collectWithSubqueries { case node => node }
+      val defined = nodes.collect {
+        case loop: UnionLoop => loop.id
+        case definition: CTERelationDef => definition.id
+      }
+      nodes.forall {
+        case reference: CTERelationRef => defined.contains(reference.cteId)
+        case step: UnionLoopRef => defined.contains(step.loopId)
+        case _ => true
+      }
+    }
+}

@@ -1,0 +1,139 @@
+package org.apache.spark.sql.hypercube
+
+import scala.annotation.tailrec
+import scala.concurrent.duration._
+import scala.reflect.ClassTag
+
+import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, SparkEnv, SparkException, TaskContext}
+import org.apache.spark.internal.Logging
+import org.apache.spark.rdd.RDD
+import org.apache.spark.scheduler.ExecutorCacheTaskLocation
+import org.apache.spark.storage.{BlockId, BlockManager, RDDBlockId, StorageLevel}
+
+/**
+ * Rows that might differ if they were computed again. Two executors store each partition, so that either may be lost.
+ *
+ * Spark's own cache would not do. If it runs a task twice, it keeps both outputs under one name, and readers may get
+ * either. Here each attempt stores under a name of its own, and only the one that Spark accepts is ever read.
+ */
+final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD[T](owner, Nil) {
+  @transient private var stored: Array[ReplicatedRdd.Stored] = _
+
+  def rows: Long = stored.map(_.rows).sum
+
+  /** What one copy takes, in memory or on disk. */
+  def bytes: Long = stored.map(_.bytes).sum
+
+  /** How many rows were sent to a second executor. */
+  def copiedRows: Long = stored.filter(_.isCopied).map(_.rows).sum
+
+  /** Whether no second executor took some partition. In local mode there is no executor to lose. */
+  def lacksACopy: Boolean = !context.isLocal && !stored.forall(_.isCopied)
+
+  /** Whether every copy of some partition is gone. */
+  private[hypercube] def isLost: Boolean =
+    context.env.blockManager.master.getLocations(stored.map[BlockId](_.block)).exists(_.isEmpty)
+
+  /** Whether a lazy checkpoint has yet to read the rows. No job tells of one before it is first used. */
+  private def isAwaited: Boolean = context.getPersistentRDDs.values
+    .filter(rdd => rdd.checkpointData.isDefined && !rdd.isCheckpointed)
+    .exists(ReplicatedRdd.under(_).contains(this))
+
+  override protected def getPartitions: Array[Partition] = stored.toArray
+
+  override protected def getPreferredLocations(partition: Partition): Seq[String] =
+    Seq(stored(partition.index).location)
+
+  override def compute(partition: Partition, task: TaskContext): Iterator[T] = {
+    val block = SparkEnv.get.blockManager.get[T](partition.asInstanceOf[ReplicatedRdd.Stored].block).getOrElse {
+      throw new SparkException(
+        "Every copy was lost of rows that this query cannot compute again, such as those of a LIMIT. Run it again.")
+    }
+    new InterruptibleIterator(task, block.data.asInstanceOf[Iterator[T]])
+  }
+}
+
+/** An RDD that is computed from stored rows, although they are not among its dependencies. */
+trait ReadsStoredRows {
+  def storedRows: Seq[ReplicatedRdd[_]]
+}
+
+object ReplicatedRdd extends Logging {
+  val OneCopyWarning: String = "Rows that cannot be computed again are stored on only one executor, since no other " +
+    "took a copy. The query fails if that executor is lost."
+
+  private val MostFailedPeers = 3
+  private val LongestRetrying = 10.seconds
+  private val RetryMillis = 200L
+
+  private final case class Stored(
+      index: Int,
+      block: RDDBlockId,
+      location: String,
+      rows: Long,
+      bytes: Long,
+      isCopied: Boolean)
+      extends Partition
+
+  /** Those that the RDD is computed from. */
+  def under(rdd: RDD[_]): Seq[ReplicatedRdd[_]] = Lineage.of(rdd).flatMap {
+    case stored: ReplicatedRdd[_] => Seq(stored)
+    case reader: ReadsStoredRows => reader.storedRows
+    case _ => Nil
+  }
+
+  /**
+   * Computes the batches of rows now.
+   *
+   * @param own is given the way to delete them. Otherwise they stay for as long as anybody has the result
+   */
+  def of[T: ClassTag](batches: RDD[T], own: Runnable => Unit)(rowsIn: T => Int): ReplicatedRdd[T] = {
+    val context = batches.context
+    val replicated = new ReplicatedRdd[T](context)
+    context.cleaner.foreach(_.registerRDDForCleanup(replicated))
+    val id = replicated.id
+    own(() => if (!context.isStopped && !replicated.isAwaited) context.unpersistRDD(id, blocking = false))
+    replicated.stored = context.runJob(batches, store(id, !context.isLocal, rowsIn) _)
+    if (replicated.lacksACopy) logWarning(OneCopyWarning)
+    replicated
+  }
+
+  private def store[T: ClassTag](rdd: Int, twice: Boolean, rowsIn: T => Int)(
+      task: TaskContext,
+      batches: Iterator[T]) = {
+    val blocks = SparkEnv.get.blockManager
+    val block = RDDBlockId(rdd, task.taskAttemptId().toInt & Int.MaxValue)
+    var rows = 0L
+    if (!blocks.putIterator(block, batches.tapEach(rows += rowsIn(_)), StorageLevel.MEMORY_AND_DISK)) {
+      throw new SparkException(s"$block could not be stored")
+    }
+    val bytes = blocks.getStatus(block).fold(0L)(status => status.memSize.max(status.diskSize))
+    val isCopied = twice && copyToPeer(blocks, block)
+    val here = blocks.blockManagerId
+    Stored(
+      task.partitionId(),
+      block,
+      ExecutorCacheTaskLocation(here.host, here.executorId).toString,
+      rows,
+      bytes,
+      isCopied)
+  }
+
+  /**
+   * A storage level of two copies would choose among the peers of up to a minute ago. There may have been none then, or
+   * their ports may now belong to another gateway's executors. This asks the driver for them afresh. A peer may be
+   * just coming or going, so a copy that fails is tried again for a while. Tells whether one succeeded.
+   */
+  private def copyToPeer(blocks: BlockManager, block: RDDBlockId): Boolean = {
+    val giveUp = LongestRetrying.fromNow
+    def hasPeers = blocks.master.getPeers(blocks.blockManagerId).nonEmpty
+    @tailrec def attempt(): Boolean =
+      if (blocks.replicateBlock(block, Set.empty, maxReplicas = 2, Some(MostFailedPeers))) true
+      else if (!hasPeers || giveUp.isOverdue()) false
+      else {
+        Thread.sleep(RetryMillis)
+        attempt()
+      }
+    attempt()
+  }
+}
