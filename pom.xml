@@ -14,6 +14,7 @@
 
   <!-- Each module imports only from those listed before it. -->
   <modules>
+    <module>testing</module>
     <module>fuzzing</module>
     <module>core</module>
     <module>spark</module>

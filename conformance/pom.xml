@@ -55,6 +55,12 @@
           <version>3.2.19</version>
           <scope>test</scope>
         </dependency>
+        <dependency>
+          <groupId>hypercube</groupId>
+          <artifactId>hypercube-testing</artifactId>
+          <version>${project.version}</version>
+          <scope>test</scope>
+        </dependency>
       </dependencies>
       <build>
         <plugins>

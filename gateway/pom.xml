@@ -73,6 +73,12 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>hypercube</groupId>
+      <artifactId>hypercube-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -32,6 +32,12 @@
       <version>0.12.3</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>hypercube</groupId>
+      <artifactId>hypercube-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -40,10 +40,9 @@ class RealClusterTest {
 
     private static Path run(String name, String... command) throws Exception {
         var log = Path.of("target", name + ".log");
-        var process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start();
+        var builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
+        builder.environment().put("PYTHONPATH", "../testing/python");
+        var process = builder.start();
         assertTrue(process.waitFor(30, TimeUnit.MINUTES), name + " hangs; see " + log);
         assertEquals(0, process.exitValue(), Files.readString(log));
         return log;
