@@ -9,6 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.{Success, Try}
 
 import hypercube.spark.executor.{DriverRequest, ExecutorCommand, ExecutorRuntime, FailureReply, MessageSerializer}
+import hypercube.spark.scope.QueryScopes
 import org.apache.spark.{SparkContext, SparkEnv}
 import org.apache.spark.sql.hypercube.{FreeSpace, RpcEndpoints, SparkSchedulerState}
 
@@ -52,7 +53,9 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
     def strangers = scheduler.locations.collect { case (id, (_, place)) if !executorMemory.contains(id) => place }.toSeq
     while (strangers.nonEmpty && giveUp.hasTimeLeft()) {
       val greetings = context.makeRDD(strangers.map(place => place -> Seq(place)))
-      val job = context.submitJob(greetings, DriverRuntime.greet, greetings.partitions.indices, (_, _: Unit) => (), ())
+      val job = QueryScopes.of(context).outside {
+        context.submitJob(greetings, DriverRuntime.greet, greetings.partitions.indices, (_, _: Unit) => (), ())
+      }
       try Await.ready(job, giveUp.timeLeft)
       catch { case _: TimeoutException => }
       finally job.cancel()

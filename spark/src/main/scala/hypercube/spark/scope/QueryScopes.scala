@@ -74,6 +74,14 @@ private[spark] final class QueryScopes private (private val context: SparkContex
     }
   }
 
+  /** Runs `work` for no query, so that none stops when one of its jobs fails or is cancelled. */
+  def outside[T](work: => T): T = {
+    val outer = context.getLocalProperty(QueryScopes.Property)
+    context.setLocalProperty(QueryScopes.Property, QueryScopes.NoQuery)
+    try work
+    finally context.setLocalProperty(QueryScopes.Property, outer)
+  }
+
   override protected def submitting(job: SparkJob, submit: () => Unit): Unit = {
     val id = QueryScopes.idIn(job.properties)
     val scope = id.flatMap(live.get)
@@ -184,6 +192,7 @@ trait ScopeHandle extends AutoCloseable {
 
 private[spark] object QueryScopes {
   private val Property = "hypercube.scope"
+  private val NoQuery = "none"
   private val SiblingMillis = 200L
 
   /** A stage that is late comes within seconds, and a thread that has inherited a scope's name may live for ever. */
