@@ -24,14 +24,31 @@ public record Shell(ShellInterpreter interpreter, FailoverSession gateways, Prog
     /** A failure ends the script, with that failure's exit code. */
     public void follow(BufferedReader script) throws IOException {
         var text = new StringBuilder();
-        for (String line;
-                (line = script.readLine()) != null && !(text.isEmpty() && ShellInterpreter.isFarewell(line)); ) {
-            if (isWhole(text.append(line).append('\n').toString())) {
-                interpreter.hear(text.toString());
-                text.setLength(0);
+        for (String line; (line = script.readLine()) != null; ) {
+            boolean isFarewell = ShellInterpreter.isFarewell(line);
+            if ((isFarewell || ShellInterpreter.isCommand(line)) && hearIfWhole(text)) {
+                if (isFarewell) {
+                    return;
+                }
+                interpreter.hear(line);
+            } else {
+                text.append(line).append('\n');
+                if (line.contains(";")) {
+                    hearIfWhole(text);
+                }
             }
         }
         interpreter.hear(text.toString());
+    }
+
+    /** Carries the statements out and forgets them, unless the last has yet to end. Tells whether it did. */
+    private boolean hearIfWhole(StringBuilder statements) {
+        if (!StatementSplitter.in(statements.toString()).rest().isEmpty()) {
+            return false;
+        }
+        interpreter.hear(statements.toString());
+        statements.setLength(0);
+        return true;
     }
 
     /** A failure is shown, and the person goes on. */

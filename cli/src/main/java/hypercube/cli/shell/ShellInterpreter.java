@@ -8,6 +8,7 @@ import hypercube.cli.client.PublishedVersion;
 import hypercube.cli.client.QueryRequest;
 import hypercube.cli.terminal.ProgressLine;
 import hypercube.cli.terminal.ResultTable;
+import hypercube.gateway.result.PrintableRows;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.List;
@@ -79,7 +80,7 @@ public final class ShellInterpreter {
         if (isCommand(text)) {
             obey(text.strip().replaceFirst(";$", "").split("\\s+"));
         } else {
-            StatementSplitter.in(text + "\n;").whole().forEach(this::execute);
+            StatementSplitter.forEachIn(text, this::execute);
         }
     }
 
@@ -93,11 +94,11 @@ public final class ShellInterpreter {
 
     private void obey(String[] words) {
         var argument = words.length == 2 ? words[1] : "";
-        if (words[0].equals(".help")) {
+        if (words[0].equals(".help") && words.length == 1) {
             progress.note(HELP);
-        } else if (words[0].equals(".tables")) {
+        } else if (words[0].equals(".tables") && words.length == 1) {
             execute("SHOW TABLES");
-        } else if (words[0].equals(".versions")) {
+        } else if (words[0].equals(".versions") && words.length == 1) {
             print(PublishedVersion.table(PublishedVersion.all(gateways)));
         } else if (words[0].equals(".schema") && !argument.isEmpty()) {
             execute("DESCRIBE " + argument);
@@ -118,7 +119,18 @@ public final class ShellInterpreter {
         } else if (REPEATABLE.contains(verb) || PINNING.matcher(sql).lookingAt()) {
             print(inSession(gateway -> statement(sql, gateway)));
         } else {
-            print(atMostOnce(sql));
+            printReceipt(atMostOnce(sql));
+        }
+    }
+
+    /** A plain failure would tell the user that a load which has been saved may be sent again. */
+    private void printReceipt(ResultTable table) {
+        try {
+            print(table);
+        } catch (CodedException unwritten) {
+            throw new CodedException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "The statement has taken effect, but its result is lost. " + unwritten.reason());
         }
     }
 
@@ -161,7 +173,10 @@ public final class ShellInterpreter {
                     gateway,
                     sql,
                     () -> gateway.withResultOf(
-                            sql, result -> ResultTable.of(List.of(result.columns()), result.collectAsList())));
+                            sql,
+                            result -> ResultTable.of(
+                                    List.of(result.columns()),
+                                    PrintableRows.of(result).collectAsList())));
         } finally {
             busyWith = null;
         }

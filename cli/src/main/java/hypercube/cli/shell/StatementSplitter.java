@@ -1,41 +1,98 @@
 package hypercube.cli.shell;
 
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.Token;
+import org.apache.commons.lang3.StringUtils;
+import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
 
 /**
- * Typed text, cut at the semicolons that stand outside quotes and comments.
+ * Typed text, cut at the semicolons that stand outside quotes and comments. Spark's own lexer finds them, so that the
+ * shell and the gateway agree on what is quoted and what is commented out.
  *
- * @param rest what follows the last semicolon; empty if it is only space and comments
+ * @param rest what follows the last semicolon; empty if it is only space and comments that have ended
  */
 record StatementSplitter(List<String> whole, String rest) {
-    private static final String COMMENT = "--[^\\n]*+|/\\*.*?\\*/";
-    private static final Pattern TOKEN = Pattern.compile(
-            COMMENT + "|/\\*.*|'(?:[^'\\\\]++|\\\\.)*+'?|\"(?:[^\"\\\\]++|\\\\.)*+\"?|`[^`]*+`?|;", Pattern.DOTALL);
-    private static final Pattern LEADING_SPACE = Pattern.compile("^(?:\\s++|" + COMMENT + ")*+", Pattern.DOTALL);
+    private static final List<String> QUOTES = List.of("'", "\"", "`");
+    private static final int QUOTED_CHARACTERS = 80;
 
     static StatementSplitter in(String text) {
+        int[] characters = text.codePoints().toArray();
+        var lexer = lexerOf(text);
         var whole = new ArrayList<String>();
         int start = 0;
-        for (var token = TOKEN.matcher(text); token.find(); ) {
-            if (token.group().equals(";")) {
-                whole.add(text.substring(start, token.start()).strip());
-                start = token.end();
+        boolean hasBegun = false;
+        for (var token = lexer.nextToken(); token.getType() != Token.EOF; token = lexer.nextToken()) {
+            if (isLeftOpen(token, lexer) || continuesOnNextLine(token)) {
+                hasBegun = true;
+                break;
+            } else if (token.getType() == SqlBaseLexer.SEMICOLON) {
+                if (hasBegun) {
+                    whole.add(new String(characters, start, token.getStartIndex() - start).strip());
+                }
+                start = token.getStopIndex() + 1;
+                hasBegun = false;
+            } else {
+                hasBegun |= isCode(token);
             }
         }
-        whole.removeIf(statement -> code(statement).isEmpty());
-        var rest = text.substring(start);
-        return new StatementSplitter(List.copyOf(whole), code(rest).isEmpty() ? "" : rest);
+        return new StatementSplitter(
+                List.copyOf(whole), hasBegun ? new String(characters, start, characters.length - start) : "");
+    }
+
+    /**
+     * Hands over each statement of a text that has ended, whose last needs no semicolon. It throws on reaching one that
+     * leaves a quote or a comment open.
+     */
+    static void forEachIn(String text, Consumer<String> action) {
+        // The space ends a comment that would continue on the next line.
+        var split = in(text + " \n;");
+        split.whole.forEach(action);
+        if (!split.rest.isEmpty()) {
+            String beginning = split.rest.strip().lines().findFirst().orElseThrow();
+            throw new CodedException(
+                    ErrorCode.BAD_SQL,
+                    "A quote or a comment is never closed, so nothing was run from here on: "
+                            + StringUtils.abbreviate(beginning, QUOTED_CHARACTERS));
+        }
     }
 
     /** A statement's first word in lower case, such as "select"; empty if it begins with a parenthesis. */
     static String verbOf(String statement) {
-        return code(statement).split("\\W", 2)[0].toLowerCase(Locale.ROOT);
+        Optional<Token> first = Stream.generate(lexerOf(statement)::nextToken)
+                .filter(StatementSplitter::isCode)
+                .findFirst();
+        return first.filter(token -> token.getType() != Token.EOF)
+                .map(token -> token.getText().split("\\W", 2)[0].toLowerCase(Locale.ROOT))
+                .orElse("");
     }
 
-    private static String code(String text) {
-        return LEADING_SPACE.matcher(text).replaceFirst("");
+    /** The lexer expects capitals. Each character is changed by itself, so that all keep their positions. */
+    private static SqlBaseLexer lexerOf(String text) {
+        int[] capitals = text.codePoints().map(Character::toUpperCase).toArray();
+        return new SqlBaseLexer(CharStreams.fromString(new String(capitals, 0, capitals.length)));
+    }
+
+    private static boolean isCode(Token token) {
+        return token.getChannel() == Token.DEFAULT_CHANNEL;
+    }
+
+    private static boolean isLeftOpen(Token token, SqlBaseLexer lexer) {
+        return lexer.has_unclosed_bracketed_comment
+                || token.getType() == SqlBaseLexer.UNRECOGNIZED && QUOTES.contains(token.getText());
+    }
+
+    /** In Spark SQL a backslash at the end of a comment's line makes the next line a part of the comment. */
+    private static boolean continuesOnNextLine(Token token) {
+        return token.getType() == SqlBaseLexer.SIMPLE_COMMENT
+                && token.getText().endsWith("\\\n")
+                && token.getStopIndex() + 1 == token.getInputStream().size();
     }
 }

@@ -16,6 +16,11 @@ class StatementSplitterTest {
                 "SELECT \";\"",
                 "SELECT `a;b`",
                 "SELECT /* ; */ 1",
+                "SELECT /* /* ; */ ; */ 1",
+                "SELECT r'\\', R\"\\\", ';'",
+                "SELECT 'a''b;', `a``;`",
+                "SELECT '😀;ß'",
+                "SELECT -- a backslash \\\n;\n1",
                 "SELECT -- it's;\n1"
             })
     void aSemicolonInAQuoteOrCommentEndsNothing(String statement) {
@@ -28,6 +33,27 @@ class StatementSplitterTest {
         assertEquals(
                 new StatementSplitter(List.of("SELECT 1"), " SELECT 'a;"),
                 StatementSplitter.in("SELECT 1;; SELECT 'a;"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"/* Not tonight:\n/* make room */\n", "/* a /* b */ CALL expire(1);\n", "-- Not tonight: \\\n"})
+    void aCommentThatHasNotEndedWaitsForMore(String text) {
+        assertEquals(new StatementSplitter(List.of(), text), StatementSplitter.in(text));
+    }
+
+    @Test
+    void commentsNest() {
+        assertEquals(
+                new StatementSplitter(List.of(), ""),
+                StatementSplitter.in("/* Not tonight:\n/* make room */\nCALL expire(1);\n*/\n"));
+    }
+
+    @Test
+    void aCarriageReturnEndsAComment() {
+        assertEquals(
+                List.of("-- One.\rSELECT 1"),
+                StatementSplitter.in("-- One.\rSELECT 1;").whole());
     }
 
     @Test
