@@ -20,13 +20,19 @@ import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.catalog.SessionCatalog;
+import org.apache.spark.sql.catalyst.catalog.TemporaryViewRelation;
 import org.apache.spark.sql.catalyst.catalog.VariableDefinition;
+import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.ExpressionInfo;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.SpecializedGetters;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.util.ArrayData;
 import org.apache.spark.sql.catalyst.util.MapData;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.PartitioningAwareFileIndex;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.MapType;
@@ -108,10 +114,32 @@ final class SessionProcedures {
 
     private static Stream<Row> views(SessionCatalog catalog) {
         return asJava(catalog.getTempViewNames()).stream().map(name -> {
-            CatalogTable view = catalog.getRawTempView(name).get().tableMeta();
-            String text = view.schema().toDDL() + view.viewText() + new TreeMap<>(asJava(view.properties()));
+            TemporaryViewRelation stored = catalog.getRawTempView(name).get();
+            CatalogTable view = stored.tableMeta();
+            String source = stored.plan().isDefined()
+                    ? sourceOf(stored.plan().get())
+                    : view.viewText().toString();
+            String text = view.schema().toDDL() + source + new TreeMap<>(asJava(view.properties()));
             return definition("view " + name, text, "DROP VIEW " + quoteIdentifier(name));
         });
+    }
+
+    /**
+     * What a view without a text reads: its files, and how. Any other plan is known by its columns' identities, which no
+     * second plan shares, so such a view is never taken to have come out the same.
+     */
+    private static String sourceOf(LogicalPlan plan) {
+        if (plan instanceof LogicalRelation scan
+                && scan.relation() instanceof HadoopFsRelation files
+                && files.location() instanceof PartitioningAwareFileIndex listing) {
+            return files.fileFormat().getClass().getName()
+                    + new TreeMap<>(asJava(files.options()))
+                    + asJava(listing.allFiles()).stream()
+                            .map(file -> file.getPath() + " " + file.getLen() + " " + file.getModificationTime())
+                            .sorted()
+                            .toList();
+        }
+        return asJava(plan.output()).stream().map(Attribute::exprId).toList().toString();
     }
 
     private static Stream<Row> functions(SessionCatalog catalog) {
