@@ -113,7 +113,7 @@ final class ClusterCommand {
         void run(Console console) throws Exception {
             var cluster = local(home);
             cluster.stop(cluster.spec().machine(machine));
-            console.result(Map.of("stopped", machine), machine + " is down.");
+            console.receipt(Map.of("stopped", machine), machine + " is down.");
         }
     }
 
@@ -126,7 +126,7 @@ final class ClusterCommand {
         void run(Console console) throws Exception {
             var cluster = local(home);
             cluster.start(cluster.spec().machine(machine));
-            console.result(Map.of("started", machine), machine + " is starting.");
+            console.receipt(Map.of("started", machine), machine + " is starting.");
         }
     }
 
@@ -138,7 +138,7 @@ final class ClusterCommand {
         @Override
         void run(Console console) throws Exception {
             var folder = SecurityKeyGenerator.make(ClusterFile.read(config)).folder();
-            console.result(Map.of("secrets", folder.toString()), "The keys are in " + folder + ".");
+            console.receipt(Map.of("secrets", folder.toString()), "The keys are in " + folder + ".");
         }
     }
 

@@ -3,6 +3,8 @@ package hypercube.cli;
 import hypercube.cli.terminal.ProgressLine;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -21,11 +23,32 @@ final class Console {
         this.style = style;
     }
 
+    /** Prints on standard output, and throws if that cannot be written, as on a full disk. */
+    static void print(String text) {
+        System.out.print(text);
+        if (System.out.checkError()) {
+            throw new CodedException(ErrorCode.FAILED, "Standard output could not be written, so it is incomplete.");
+        }
+    }
+
     /** Gives the command's result: {@code fields} with --json, and otherwise {@code text}. */
     void result(Object fields, String text) {
         progress.clear();
-        System.out.println(style == Style.JSON ? Json.write(fields) : text.stripTrailing());
         resultGiven = true;
+        String result = style == Style.JSON ? Json.write(fields) : text;
+        print(result.endsWith("\n") ? result : result + "\n");
+    }
+
+    /**
+     * As {@link #result}, for a command whose work lies elsewhere, such as a load. The exit code tells of that work, so
+     * it does not change if standard output cannot be written.
+     */
+    void receipt(Object fields, String text) {
+        try {
+            result(fields, text);
+        } catch (CodedException unwritten) {
+            note("hypercube: " + unwritten.reason() + " " + text);
+        }
     }
 
     /** Tells the user something on the way. */
@@ -44,7 +67,7 @@ final class Console {
             var fields = new LinkedHashMap<String, Object>();
             fields.put("status", "failed");
             fields.put("error", Map.of("code", failure.code(), "message", failure.message()));
-            result(fields, "");
+            receipt(fields, "");
         }
         return failure.exitCode();
     }

@@ -33,7 +33,7 @@ final class GenerateCommand extends ClientCommand {
     @Override
     void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
         var tables = new GenerateRequest(transfers, seed, out).run(gateways, watcher);
-        console.result(
+        console.receipt(
                 Map.of("status", "complete", "out", out, "tables", tables),
                 "Wrote %s to %s.".formatted(PublishedVersion.counts(tables), out));
     }

@@ -34,7 +34,7 @@ final class LoadCommand extends ClientCommand {
         long version = new LoadRequest(
                         sources.stream().map(LoadSourceArgument::parse).toList(), append, key)
                 .run(gateways, watcher);
-        console.result(
+        console.receipt(
                 Map.of("status", "complete", "version", version, "key", key), "Saved as version " + version + ".");
     }
 }

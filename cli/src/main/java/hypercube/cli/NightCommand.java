@@ -122,7 +122,7 @@ final class NightCommand extends ClientCommand {
                 BatchQuery.allIn(batch), ResultDestination.of(out), terms, gateways, console.progress());
         options.applyTo(gateways);
         var summary = night.run();
-        console.result(summary, summary.text());
+        console.receipt(summary, summary.text());
         if (summary.error() != null) {
             throw summary.error().exception();
         }

@@ -12,6 +12,8 @@ import hypercube.cli.client.ResultDestination;
 import hypercube.cli.client.StagingFolder;
 import hypercube.cli.terminal.ResultTable;
 import hypercube.gateway.Json;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -58,6 +60,11 @@ final class QueryCommand extends ClientCommand {
     @Override
     void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
         String sql = query.sql();
+        if (out != null && format != ResultTable.OutputFormat.TABLE) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION,
+                    "--out writes Parquet, and --format is only for printed rows. Leave one of them out.");
+        }
         if (out != null && ResultDestination.of(out) instanceof LocalResultFolder folder) {
             StagingFolder.requireFree(folder.path());
         }
@@ -76,7 +83,7 @@ final class QueryCommand extends ClientCommand {
             console.note(preview.summary());
         } else {
             var report = publish(sql, ResultDestination.of(out), gateways, watcher);
-            console.result(report, PreviewReply.summary(report) + " The result is in " + out + ".");
+            console.receipt(report, PreviewReply.summary(report) + " The result is in " + out + ".");
         }
     }
 

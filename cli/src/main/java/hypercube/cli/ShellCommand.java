@@ -5,9 +5,12 @@ import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.shell.Shell;
 import hypercube.cli.shell.ShellInterpreter;
 import hypercube.cli.terminal.ResultTable;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Map;
@@ -29,7 +32,7 @@ final class ShellCommand extends ClientCommand {
         boolean interactive = System.console() != null;
         var results = new ArrayList<ResultTable>();
         ShellInterpreter.ResultListener output =
-                json && !interactive ? (table, text) -> results.add(table) : (table, text) -> System.out.print(text);
+                json && !interactive ? (table, text) -> results.add(table) : (table, text) -> Console.print(text);
         var interpreter = new ShellInterpreter(
                 gateways, watcher, console.progress(), json ? ResultTable.OutputFormat.JSON : format, output);
         var shell = new Shell(interpreter, gateways, console.progress());
@@ -37,7 +40,11 @@ final class ShellCommand extends ClientCommand {
             shell.talk();
             return;
         }
-        shell.follow(new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)));
+        try {
+            shell.follow(new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8.newDecoder())));
+        } catch (CharacterCodingException malformed) {
+            throw new CodedException(ErrorCode.BAD_SQL, "The script is not in UTF-8, and was not run to its end.");
+        }
         if (json) {
             console.result(Map.of("status", "complete", "results", results), "");
         }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The commands over one embedded store, which they all use at once. */
@@ -135,6 +136,28 @@ class CommandsTest {
     }
 
     @Test
+    void csvKeepsTheSpacesAndNullsAtItsEnd() throws Exception {
+        var query = terminal.run("query", "SELECT explode(array('Ada  ', NULL, NULL)) AS name", "--format", "csv");
+        assertEquals("name\nAda  \n\n\n", query.with(0).out());
+    }
+
+    /** A load that is saved is not reported as failed, since whoever repeated it would double it. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '#',
+            value = {
+                "1 # \"$0\" query 'TABLE edges' --format csv",
+                "1 # echo 'TABLE edges;' | \"$0\" shell --format csv",
+                "0 # \"$0\" load --append --key monday edges=more.csv"
+            })
+    void outputThatCannotBeWrittenIsReported(int exitCode, String command) throws Exception {
+        String launcher = Terminal.ROOT.resolve("hypercube").toString();
+        var ended = terminal.startProgram(List.of("sh", "-c", command + " >/dev/full", launcher))
+                .end();
+        assertTrue(ended.with(exitCode).err().contains("Standard output could not be written"), ended.err());
+    }
+
+    @Test
     void anInterruptedQueryPublishesNothing() throws Exception {
         var query = terminal.start("query", "SELECT sum(hash(id)) FROM range(1e15)", "--out", "interrupted/out");
         query.await(() -> Files.readString(query.err()).contains("%"));
@@ -167,6 +190,7 @@ class CommandsTest {
                         "--workers",
                         "4"),
                 List.of("BAD_OPTION", "100000", "query", TRIANGLE, "--workers", "1000000"),
+                List.of("BAD_OPTION", "Parquet", "query", TRIANGLE, "--format", "csv", "--out", "never/out"),
                 List.of("BAD_OPTION", "TABLE=PATH", "load", "edges"),
                 List.of("BAD_OPTION", "--workers", "query", TRIANGLE, "--workers", "0"),
                 List.of("BAD_OPTION", "06:00", "night", "batch", "--out", "never", "--deadline", "dawn"),

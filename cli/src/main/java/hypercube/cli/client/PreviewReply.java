@@ -31,7 +31,8 @@ public record PreviewReply(ResultTable table, ObjectNode report) {
     }
 
     public static PreviewReply of(GatewaySession gateway, QueryRequest query, int mostRows) {
-        var rows = gateway.call("show", query.with("max_rows", mostRows).arguments());
+        var rows = gateway.call(
+                "show", query.with("max_rows", mostRows).with("printable", true).arguments());
         var report = gateway.report(query.id());
         var columns = Json.read(report.get("columns").toString(), String[].class);
         return new PreviewReply(ResultTable.of(List.of(columns), rows), report);

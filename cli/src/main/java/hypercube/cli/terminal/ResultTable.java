@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -100,17 +102,33 @@ public record ResultTable(List<String> columns, List<List<JsonNode>> rows) {
         return value.isEmpty() ? "\"\"" : StringEscapeUtils.escapeCsv(value);
     }
 
-    /** An array with one object on each line. A name that repeats gets a number, so that no value is lost. */
+    /** An array with one object on each line. */
     private String json() {
+        var names = distinctNames();
         return rows.stream()
                 .map(row -> {
                     var object = JsonNodeFactory.instance.objectNode();
                     for (int column = 0; column < columns.size(); column++) {
-                        var name = columns.get(column);
-                        object.set(object.has(name) ? name + "_" + (column + 1) : name, row.get(column));
+                        object.set(names.get(column), row.get(column));
                     }
                     return object.toString();
                 })
                 .collect(joining(",\n ", "[", "]\n"));
+    }
+
+    /** A name that repeats gets its column's number, as often as it takes to differ from every other column's. */
+    private List<String> distinctNames() {
+        var taken = new HashSet<>(columns);
+        var names = new ArrayList<String>();
+        for (String column : columns) {
+            String name = column;
+            if (names.contains(column)) {
+                while (!taken.add(name)) {
+                    name += "_" + (names.size() + 1);
+                }
+            }
+            names.add(name);
+        }
+        return names;
     }
 }

@@ -4,18 +4,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.math.BigDecimal;
-import java.sql.Timestamp;
-import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.spark.sql.Row;
 import scala.jdk.javaapi.CollectionConverters;
 
-/** One value of a result, as JSON and as text. Instants are shown in UTC, the time zone of every session. */
+/** One value of a result, as JSON and as text. Dates, times and intervals arrive as text already. */
 final class ValueFormatter {
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
@@ -48,13 +43,6 @@ final class ValueFormatter {
             return NODES.numberNode(whole.longValue());
         } else if (value instanceof byte[] bytes) {
             return NODES.textNode(HexFormat.of().formatHex(bytes));
-        } else if (value instanceof Timestamp timestamp) {
-            return of(timestamp.toInstant());
-        } else if (value instanceof Instant instant) {
-            return of(LocalDateTime.ofInstant(instant, ZoneOffset.UTC));
-        } else if (value instanceof LocalDateTime time) {
-            return NODES.textNode(
-                    DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time).replace('T', ' '));
         } else if (value instanceof scala.collection.Map<?, ?> map) {
             var object = NODES.objectNode();
             CollectionConverters.asJava(map).forEach((key, entry) -> object.set(text(of(key)), of(entry)));

@@ -27,6 +27,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shells set their sessions up, the tables change, and their gateway is killed. Each test then asks one of them. */
 @Tag("slow")
@@ -46,6 +48,8 @@ class FailoverTest {
     private static Client withVariables;
     private static Client withViews;
     private static Client withViewOfChangedTable;
+    private static Client withViewsOfFiles;
+    private static Client withViewOfChangedFolder;
     private static String valuesBefore;
     private static CompletableFuture<String> interrupted;
 
@@ -106,6 +110,17 @@ class FailoverTest {
                 CACHE LAZY TABLE cached AS SELECT count(*) AS n FROM t;
                 CREATE TEMP VIEW dropped AS SELECT 1; DROP VIEW dropped""");
         withViewOfChangedTable = new Client("CREATE TEMP VIEW everything AS SELECT * FROM u");
+        Path days = Files.createDirectory(folder.resolve("days"));
+        Path monday = Files.writeString(days.resolve("monday.csv"), "monday");
+        Path tuesday = Files.writeString(days.resolve("tuesday.csv"), "tuesday;late");
+        withViewsOfFiles = new Client("""
+                CREATE TEMP VIEW moved (day STRING) USING csv OPTIONS (path '%1$s');
+                CREATE OR REPLACE TEMP VIEW moved (day STRING) USING csv OPTIONS (path '%2$s');
+                CREATE TEMP VIEW cut (day STRING) USING csv OPTIONS (path '%2$s');
+                CREATE OR REPLACE TEMP VIEW cut (day STRING) USING csv OPTIONS (path '%2$s', sep ';')""".formatted(monday.toUri(), tuesday.toUri()));
+        withViewOfChangedFolder =
+                new Client("CREATE TEMP VIEW days (day STRING) USING csv OPTIONS (path '%s')".formatted(days.toUri()));
+        Files.writeString(days.resolve("wednesday.csv"), "wednesday");
         operator.ask(load("t", "x\n2\n", true) + load("u", "x,y\n1,2\n", false));
 
         var busy = new Client("");
@@ -147,6 +162,37 @@ class FailoverTest {
     void viewsAndFunctionsKeepTheirLastDefinitions() {
         assertEquals("20,2", withViews.ask("SELECT scaled(altered.n), cached.n FROM altered, cached"));
         assertEquals(ErrorCode.BAD_SQL, failureOf(withViews, "TABLE dropped").code());
+    }
+
+    @Test
+    void aViewOfFilesKeepsItsLastPathAndOptions() {
+        assertEquals("tuesday;late,tuesday", withViewsOfFiles.ask("SELECT moved.day, cut.day FROM moved, cut"));
+    }
+
+    @Test
+    void aViewThatWouldListOtherFilesIsNotUsed() {
+        String message = failureOf(withViewOfChangedFolder, "TABLE days").message();
+        assertTrue(message.contains("view days would no longer be the same"), message);
+    }
+
+    /** A query and a statement come by different ways, and a remote client would alter the values of both. */
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "EXECUTE IMMEDIATE \"%s\""})
+    void timesArePrintedAsSparkHasThem(String form) {
+        var client = new Client("SET TIME ZONE 'America/New_York'");
+        String sql = """
+                SELECT TIMESTAMP '2026-03-02 21:00:00', TIMESTAMP '0001-01-01 00:00:00', DATE '1582-10-10' AS d,
+                  DATE '+12345-01-01' AS d, INTERVAL 200000 DAY, map(DATE '1582-10-10', array(INTERVAL 13 MONTH))""";
+        assertEquals(
+                "2026-03-02 21:00:00,0001-01-01 00:00:00,1582-10-10,+12345-01-01,INTERVAL '200000' DAY,"
+                        + "{1582-10-10:[INTERVAL '13' MONTH]}",
+                client.ask(form.formatted(sql)).replace("\"", ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT 'O'Brien';", "/* tonight's load *", "SELECT `a;", "SET folder=/in/*;", ".tables ;"})
+    void noStatementIsSkippedInSilence(String mistake) {
+        assertEquals(2, failureOf(new Client(""), mistake + "\nSELECT 1;").exitCode());
     }
 
     @Test

@@ -3,7 +3,6 @@ package hypercube.cli.terminal;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.math.BigDecimal;
-import java.time.LocalDateTime;
 import java.util.List;
 import org.apache.spark.sql.RowFactory;
 import org.junit.jupiter.api.Test;
@@ -12,7 +11,7 @@ class ResultTableTest {
     private final ResultTable table = ResultTable.of(
             List.of("name", "amount", "name"),
             List.of(
-                    RowFactory.create("東京, \"x\"", new BigDecimal("1200.50"), LocalDateTime.of(2026, 12, 29, 6, 0)),
+                    RowFactory.create("東京, \"x\"", new BigDecimal("1200.50"), "2026-12-29 06:00:00"),
                     RowFactory.create("", null, "a\n\033b")));
 
     @Test
@@ -32,6 +31,13 @@ class ResultTableTest {
         assertEquals(
                 "name,amount,name\n\"東京, \"\"x\"\"\",1200.50,2026-12-29 06:00:00\n\"\",,\"a\n\033b\"\n",
                 table.in(ResultTable.OutputFormat.CSV));
+    }
+
+    @Test
+    void aNumberedNameTakesNoOtherColumnsName() {
+        var result = ResultTable.of(List.of("a", "a_3", "a", "a", "a_4"), List.of(RowFactory.create(1, 2, 3, 4, 5)));
+        assertEquals(
+                "[{\"a\":1,\"a_3\":2,\"a_3_3\":3,\"a_4_4\":4,\"a_4\":5}]\n", result.in(ResultTable.OutputFormat.JSON));
     }
 
     @Test

@@ -13,6 +13,7 @@ import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.TrackedQuery;
 import hypercube.gateway.result.ColumnNames;
 import hypercube.gateway.result.ParquetResult;
+import hypercube.gateway.result.PrintableRows;
 import hypercube.gateway.result.ResultPreview;
 import hypercube.gateway.result.ResultPublisher;
 import hypercube.spark.Hypercube;
@@ -53,9 +54,9 @@ final class QueryProcedures {
                     withQuery(QueryProcedures::explainAnalyze)),
             new Procedure(
                     "show",
-                    "Runs a query and gives its first rows.",
+                    "Runs a query and gives its first rows. With printable, its dates, times and intervals are text.",
                     ANALYST,
-                    List.of(SQL, optional("max_rows", IntegerType), ID, ANNOUNCE),
+                    List.of(SQL, optional("max_rows", IntegerType), ID, ANNOUNCE, optional("printable", BooleanType)),
                     withQuery(QueryProcedures::show)),
             new Procedure(
                     "run",
@@ -113,6 +114,12 @@ final class QueryProcedures {
 
     private static ProcedureResult show(ProcedureCall call, QueryLifecycle run, Dataset<Row> query) throws Exception {
         ResultPreview preview = preview(run, query, (int) call.number("max_rows", 1000, 0, MAX_SHOWN_ROWS));
+        if (call.flag("printable")) {
+            String timeZone = call.session().sessionState().conf().sessionLocalTimeZone();
+            return new ProcedureResult(
+                    PrintableRows.schemaOf(query.schema()),
+                    PrintableRows.of(preview.first(), query.schema(), timeZone).toArray(InternalRow[]::new));
+        }
         return new ProcedureResult(
                 ColumnNames.distinct(query.schema()), preview.first().toArray(InternalRow[]::new));
     }
