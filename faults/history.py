@@ -110,6 +110,11 @@ class Recorder:
         request.ended = time.time()
         self._write("request", request)
 
+    def amend(self, request, **findings):
+        """Adds to a reply what was found out after the request had ended."""
+        request.reply |= findings
+        self._write("request", request)
+
     def fault(self, fault):
         self._write("fault", fault)
 

@@ -41,7 +41,10 @@ LAYERED = {
     for name, text in read_queries("queries/layered").items()
     for number in range(2)
 }
+# These are asked only when the faults are over.
+AUDIT = read_queries("queries/audit")
 OUTLINES = {
+    "outgrown": Outline(blocks=2, rounds=2),
     "union": Outline(blocks=2),
     "fed": Outline(blocks=2, rounds=2),
     "unwatched": Outline(left_to_spark=("LEFT ANTI",)),
@@ -102,7 +105,7 @@ CONTENTS = """
 
 
 def sql(name):
-    return CONTENTS if name == "contents" else (QUERIES | KIN | COMPOUND | SELECTIVE | LAYERED)[name]
+    return CONTENTS if name == "contents" else (QUERIES | KIN | COMPOUND | SELECTIVE | LAYERED | AUDIT)[name]
 
 
 def outline(name):

@@ -56,6 +56,7 @@ class Traffic:
         """Lists the versions, reads each of them whole, and fetches every result that the cluster was to keep.
 
         It also asks each compound query once, so that even the shortest run holds what is printed about them.
+        One more query makes sure that the estimate of a whole query is put to the test.
         """
         listing = self.connect.versions()
         if not listing.complete:
@@ -67,6 +68,7 @@ class Traffic:
             list(pool.map(lambda version: reader.query("contents", version), versions))
             list(pool.map(reader.fetch, stored))
             list(pool.map(self.command_line.query, workload.COMPOUND))
+        reader.query("outgrown", reduce="false")
 
     def _habits(self):
         return [self._analyse] * ANALYSTS + [self._feed, self._script, self._run_night, self._compound]
