@@ -42,7 +42,7 @@ final class CsvTypeInference implements Serializable {
     private int mostPlaces;
 
     void add(String text) {
-        if (text == null || text.isEmpty() || (candidates.isEmpty() && !plain)) {
+        if (text == null || (candidates.isEmpty() && !plain)) {
             return;
         }
         seen = true;

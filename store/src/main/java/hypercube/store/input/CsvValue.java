@@ -52,8 +52,6 @@ final class CsvValue {
             return text;
         } else if (type instanceof BinaryType) {
             return text.getBytes(UTF_8);
-        } else if (text.isEmpty()) {
-            return null;
         } else if (type instanceof LongType) {
             return Long.valueOf(text);
         } else if (type instanceof IntegerType) {
