@@ -2,9 +2,11 @@ package hypercube.store;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import hypercube.store.input.FileListing;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
 
 /**
  * A request for one new version. Tables that it does not name carry over.
@@ -19,8 +21,12 @@ public record LoadSpec(Mode mode, Optional<String> key, List<Source> sources) {
         APPEND
     }
 
-    /** A Parquet or CSV file, a folder of them, or a wildcard. Every executor must be able to read it. */
-    public record Source(String table, String path) {
+    /**
+     * A Parquet or CSV file, a folder of them, or a wildcard. Every executor must be able to read it.
+     *
+     * @param expected if present, the load is refused unless the path has just that many files and bytes
+     */
+    public record Source(String table, String path, Optional<FileListing.Size> expected) {
         public Source {
             if (!table.matches("[\\p{L}\\p{N}_-]{1,128}")) {
                 throw new CodedException(
@@ -29,15 +35,37 @@ public record LoadSpec(Mode mode, Optional<String> key, List<Source> sources) {
             }
             table = table.toLowerCase(Locale.ROOT);
         }
+
+        public Source(String table, String path) {
+            this(table, path, Optional.empty());
+        }
+
+        FileListing list(Configuration hadoop) {
+            FileListing listing = FileListing.of(path, hadoop);
+            if (expected.isPresent() && !expected.get().equals(listing.size())) {
+                throw new CodedException(
+                        ErrorCode.FILE_NOT_FOUND,
+                        "The cluster has %s for %s, where %s were expected. Load it again."
+                                .formatted(listing.size(), path, expected.get()));
+            }
+            return listing;
+        }
     }
 
     public LoadSpec {
         if (sources.isEmpty()) {
             throw new CodedException(ErrorCode.BAD_OPTION, "A load needs at least one TABLE=PATH.");
         }
-        if (key.filter(text -> text.isEmpty() || text.length() > 1024).isPresent()) {
-            throw new CodedException(ErrorCode.BAD_OPTION, "A load's key must have 1 to 1,024 characters.");
-        }
+        key.ifPresent(LoadSpec::requireValidKey);
         sources = List.copyOf(sources);
+    }
+
+    /** Bytes that do not decode all become U+FFFD, so different keys with such bytes would be taken for one. */
+    static void requireValidKey(String key) {
+        if (key.isEmpty() || key.length() > 1024) {
+            throw new CodedException(ErrorCode.BAD_OPTION, "A load's key must have 1 to 1,024 characters.");
+        } else if (key.contains("\uFFFD")) {
+            throw new CodedException(ErrorCode.BAD_OPTION, "The load's key '%s' is not UTF-8.".formatted(key));
+        }
     }
 }

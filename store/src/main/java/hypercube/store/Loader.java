@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toList;
 import hypercube.store.disk.StoreDisk;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import hypercube.store.input.FileListing;
 import hypercube.store.input.InputSchema;
 import hypercube.store.input.LoadInput;
 import hypercube.store.input.ReadErrorClassifier;
@@ -29,11 +30,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
 
 /**
- * Runs a load: it checks the input, writes and syncs the files, and then publishes them on top of the latest version. A
- * load that loses the race for a number keeps its files and builds on the winner.
+ * Runs a load: it checks the input, writes and syncs the files, holds them against the input, and then publishes them on
+ * top of the latest version. A load that loses the race for a number keeps its files and builds on the winner.
  */
 record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins pins, SnapshotMetadata snapshots) {
     private static final int MOST_RACES_LOST = 1000;
@@ -68,6 +70,7 @@ record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins
                             input.getKey(),
                             DataFileWriter.write(rows.rows(), rows.bytes(), disk, transaction.folder()));
                 }
+                inputs.forEach((table, input) -> input.verify(written.get(table).rows()));
                 return publish(load, written, transaction);
             }
         } catch (Exception failure) { // Spark throws checked exceptions undeclared.
@@ -80,15 +83,16 @@ record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins
     }
 
     private Map<String, LoadInput> read(SparkSession spark, LoadSpec load) throws IOException {
-        Map<String, List<String>> paths = load.sources().stream()
-                .collect(groupingBy(LoadSpec.Source::table, mapping(LoadSpec.Source::path, toList())));
+        Configuration hadoop = spark.sessionState().newHadoopConf();
+        Map<String, List<FileListing>> listings = load.sources().stream()
+                .collect(groupingBy(LoadSpec.Source::table, mapping(source -> source.list(hadoop), toList())));
         Map<String, LoadInput> inputs = new TreeMap<>();
         try (VersionPin latest = pins.pinLatest().orElse(null)) {
-            for (String table : paths.keySet()) {
+            for (String table : listings.keySet()) {
                 Optional<Snapshot> old = appendedTo(load, table, latest);
                 Optional<InputSchema> columns =
                         old.isPresent() ? Optional.of(columnsOf(table, old.get())) : Optional.empty();
-                inputs.put(table, LoadInput.read(spark, paths.get(table), columns));
+                inputs.put(table, LoadInput.read(spark, listings.get(table), columns));
             }
         }
         return inputs;

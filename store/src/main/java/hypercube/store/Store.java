@@ -77,6 +77,12 @@ public final class Store {
         });
     }
 
+    /** The version that a load with this key has published, even if it has expired since. */
+    public Optional<LoadVersion> withKey(String key) {
+        LoadSpec.requireValidKey(key);
+        return onDisk(() -> history.withKey(key));
+    }
+
     /** Fails unless the store's folder can be listed. It reads no file, so damage to one version does not matter. */
     public void requireReachable() {
         onDisk(() -> disk.list("."));

@@ -10,12 +10,16 @@ import static hypercube.store.error.ErrorCode.UNSUPPORTED_INPUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.google.common.primitives.Bytes;
 import hypercube.store.error.ErrorCode;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Set;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.SparkException;
 import org.junit.jupiter.api.BeforeEach;
@@ -76,6 +80,32 @@ class BadInputTest {
     }
 
     @Test
+    void damagedCompressedCsv() throws Exception {
+        for (String format : List.of("bzip2", "gz")) {
+            String name = format.equals("gz") ? "z.csv.gz" : "z.csv.bz2";
+            byte[] first = compressed(format, "id,amount\n1,1\n");
+            byte[] next = compressed(format, "2,2\n");
+            assertRefused(CORRUPT_FILE, name, write(name, Bytes.concat(first, new byte[next.length], next)));
+            assertRefused(CORRUPT_FILE, name, write(name, Bytes.concat(first, Arrays.copyOf(next, 8))));
+        }
+        byte[] twoStreams = Bytes.concat(compressed("bzip2", "id\n1\n"), compressed("bzip2", "2\n"));
+        it.replace("whole=" + write("whole.csv.bz2", twoStreams));
+        assertEquals(List.of("[1]", "[2]"), it.rows("FROM whole"));
+    }
+
+    @Test
+    void anEmptyStringIsNoNumber() {
+        assertRefused(MALFORMED_CSV, "line 2: the column id is BIGINT", it.csv("id,amount\n\"\",1\n"));
+        it.replace("t=" + it.csv("a,b\n1,1\n\"\",\n"));
+        assertEquals(List.of("[,null]", "[1,1]"), it.rows("FROM t"));
+    }
+
+    @Test
+    void aKeyThatLostCharactersInDecoding() {
+        assertFails(BAD_OPTION, "not UTF-8", () -> Fixture.request(LoadSpec.Mode.APPEND, "z\uFFFDrich", "t=a.csv"));
+    }
+
+    @Test
     void differentSchemas() throws IOException {
         assertRefused(SCHEMA_MISMATCH, "lacks the column amount", it.csv("id\n1\n"));
         assertRefused(SCHEMA_MISMATCH, "extra column more", it.csv("id,amount,more\n1,1,1\n"));
@@ -108,6 +138,14 @@ class BadInputTest {
 
     private Path write(String name, byte[] bytes) throws IOException {
         return Files.write(it.folder().resolve(name), bytes);
+    }
+
+    private static byte[] compressed(String format, String text) throws IOException {
+        var bytes = new ByteArrayOutputStream();
+        try (var out = new CompressorStreamFactory().createCompressorOutputStream(format, bytes)) {
+            out.write(text.getBytes());
+        }
+        return bytes.toByteArray();
     }
 
     private static Path parquetIn(Path folder) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -17,6 +18,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -28,15 +31,14 @@ import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.io.compress.CompressionCodec;
-import org.apache.hadoop.io.compress.CompressionCodecFactory;
 
 /**
  * A file of UTF-8 text after RFC 4180, with a header. An empty field is NULL, and {@code ""} is an empty string.
  *
+ * @param bytes its length when it was listed
  * @param partition the name and value of each column that its folders give
  */
-record CsvFile(String path, List<String[]> partition) implements Serializable {
+record CsvFile(String path, long bytes, List<String[]> partition) implements Serializable {
     private static final long PIECE_BYTES = 8 << 20;
 
     /** Whole records, which one task can read and still know their line numbers. */
@@ -50,13 +52,16 @@ record CsvFile(String path, List<String[]> partition) implements Serializable {
 
     /** Cuts the file at line ends outside quotes. Only a pass from its start can tell which those are. */
     List<Piece> pieces(Configuration hadoop) throws IOException {
-        long pieceBytes = codec(hadoop) == null ? PIECE_BYTES : Long.MAX_VALUE;
+        long pieceBytes = endsWith(".gz") || endsWith(".bz2") ? Long.MAX_VALUE : PIECE_BYTES;
         char delimiter = delimiter();
         List<Piece> pieces = new ArrayList<>();
         long position = 0, start = 0, line = 1, firstLine = 1, quoteLine = 0;
         boolean quoted = false, quoteMayOpen = true;
         byte[] buffer = new byte[1 << 16];
-        try (InputStream in = open(0, hadoop)) {
+        try (BoundedInputStream raw = BoundedInputStream.builder()
+                        .setInputStream(open(hadoop))
+                        .get();
+                InputStream in = text(raw, 0)) {
             for (int length = in.read(buffer); length >= 0; position += length, length = in.read(buffer)) {
                 for (int at = 0; at < length; at++) {
                     byte next = buffer[at];
@@ -77,6 +82,9 @@ record CsvFile(String path, List<String[]> partition) implements Serializable {
                     }
                 }
             }
+            if (raw.getCount() != bytes) {
+                throw ReadErrorClassifier.changed(path);
+            }
         }
         if (quoted) {
             throw malformed(quoteLine, "a quote is never closed");
@@ -92,6 +100,7 @@ record CsvFile(String path, List<String[]> partition) implements Serializable {
     /** The lines of one piece, the header among them. */
     final class Reader implements AutoCloseable {
         private final long firstLine;
+        private final BoundedInputStream text;
         private final CSVParser parser;
         private final Iterator<CSVRecord> records;
 
@@ -102,12 +111,12 @@ record CsvFile(String path, List<String[]> partition) implements Serializable {
                     .setQuoteMode(QuoteMode.ALL_NON_NULL)
                     .get();
             try {
-                InputStream bytes = BoundedInputStream.builder()
-                        .setInputStream(open(piece.start, hadoop))
+                this.text = BoundedInputStream.builder()
+                        .setInputStream(text(open(hadoop), piece.start))
                         .setMaxCount(piece.end - piece.start)
                         .get();
                 // Parsed byte for byte and decoded by the field, so that bad UTF-8 is reported with its line.
-                this.parser = format.parse(new InputStreamReader(bytes, ISO_8859_1));
+                this.parser = format.parse(new InputStreamReader(text, ISO_8859_1));
             } catch (IOException failure) {
                 throw ReadErrorClassifier.file(path, failure);
             }
@@ -120,6 +129,9 @@ record CsvFile(String path, List<String[]> partition) implements Serializable {
             try {
                 if (!records.hasNext()) {
                     close();
+                    if (text.getRemaining() > 0) {
+                        throw ReadErrorClassifier.changed(path);
+                    }
                     return Optional.empty();
                 }
                 String[] fields = records.next().values();
@@ -153,15 +165,16 @@ record CsvFile(String path, List<String[]> partition) implements Serializable {
         return bytes;
     }
 
-    /** The text from an offset on. Offsets count from after the byte order mark. */
-    private InputStream open(long offset, Configuration hadoop) throws IOException {
+    private InputStream open(Configuration hadoop) throws IOException {
         Path file = new Path(path);
-        InputStream raw = file.getFileSystem(hadoop).open(file);
+        return file.getFileSystem(hadoop).open(file);
+    }
+
+    /** The text from an offset on. Offsets count from after the byte order mark. */
+    private InputStream text(InputStream raw, long offset) throws IOException {
         try {
-            CompressionCodec codec = codec(hadoop);
-            InputStream text = BOMInputStream.builder()
-                    .setInputStream(codec == null ? raw : codec.createInputStream(raw))
-                    .get();
+            InputStream text =
+                    BOMInputStream.builder().setInputStream(decompressed(raw)).get();
             text.skipNBytes(offset);
             return text;
         } catch (IOException failure) {
@@ -170,8 +183,19 @@ record CsvFile(String path, List<String[]> partition) implements Serializable {
         }
     }
 
-    private CompressionCodec codec(Configuration hadoop) {
-        return new CompressionCodecFactory(hadoop).getCodec(new Path(path));
+    /** These decoders refuse a file that is damaged anywhere. Hadoop's would skip to the next block, or stop early. */
+    private InputStream decompressed(InputStream raw) throws IOException {
+        if (endsWith(".gz")) {
+            return GzipCompressorInputStream.builder()
+                    .setInputStream(new BufferedInputStream(raw))
+                    .setDecompressConcatenated(true)
+                    .get();
+        }
+        return endsWith(".bz2") ? new BZip2CompressorInputStream(new BufferedInputStream(raw), true) : raw;
+    }
+
+    private boolean endsWith(String extension) {
+        return path.toLowerCase(Locale.ROOT).endsWith(extension);
     }
 
     private char delimiter() {

@@ -31,7 +31,8 @@ final class CsvInput {
         Broadcast<SerializableConfiguration> hadoop = SerializableConfiguration.broadcast(spark.sparkContext(), conf);
         List<CsvFile> csv = listings.stream()
                 .flatMap(listing -> listing.files().stream()
-                        .map(file -> new CsvFile(file.getPath().toString(), listing.partitionOf(file))))
+                        .map(file ->
+                                new CsvFile(file.getPath().toString(), file.getLen(), FolderColumns.of(listing, file))))
                 .toList();
         List<CsvTask> tasks = context.parallelize(csv, csv.size())
                 .flatMap(file -> CsvTask.of(file, hadoop.value().value()).iterator())

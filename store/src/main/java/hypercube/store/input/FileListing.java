@@ -1,49 +1,47 @@
 package hypercube.store.input;
 
-import static org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils.unescapePathName;
-
 import hypercube.store.disk.LocationParser;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.GlobExpander;
+import org.apache.hadoop.fs.GlobPattern;
 import org.apache.hadoop.fs.Path;
-import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
+import org.apache.hadoop.util.functional.RemoteIterators;
 
 /**
  * The files that a path stands for: itself, those that its wildcards match, or all below it whose names start with
- * neither a dot nor an underscore.
+ * neither a dot nor an underscore. Nothing else decides which files a load has, in the store or in a client that uploads.
  *
- * @param folder present if the path is a folder, whose {@code column=value} subfolders then add columns
+ * @param base the last folder of the path that exists as it is written; {@code column=value} folders below it add columns
  */
-record FileListing(Optional<Path> folder, List<FileStatus> files) {
-    static FileListing of(String location, Configuration hadoop) {
+public record FileListing(FileSystem system, Path base, List<FileStatus> files) {
+    /** What a client that has uploaded a listing expects the store to find. */
+    public record Size(long files, long bytes) {
+        @Override
+        public String toString() {
+            return String.format(Locale.ROOT, "%,d files of %,d bytes", files, bytes);
+        }
+    }
+
+    /** Refuses a path that has no files, or one that cannot be read. */
+    public static FileListing of(String location, Configuration hadoop) {
         try {
             Path path = new Path(location);
             FileSystem system = LocationParser.fileSystemOf(path, hadoop);
-            boolean literal = system.exists(path);
-            FileStatus[] matches = literal ? new FileStatus[] {system.getFileStatus(path)} : system.globStatus(path);
-            if (matches == null || matches.length == 0) {
-                throw new CodedException(ErrorCode.FILE_NOT_FOUND, location + " does not exist.");
-            }
-            List<FileStatus> files = new ArrayList<>();
-            for (FileStatus match : matches) {
-                if (literal || visible(match.getPath())) {
-                    collect(system, match, files);
-                }
-            }
-            if (files.isEmpty()) {
-                throw new CodedException(ErrorCode.FILE_NOT_FOUND, location + " holds no Parquet or CSV files.");
-            }
-            Optional<FileStatus> folder = Optional.of(matches[0]).filter(match -> literal && match.isDirectory());
-            return new FileListing(folder.map(FileStatus::getPath), files);
+            return list(location, system, system.makeQualified(path));
         } catch (IllegalArgumentException | FileNotFoundException bad) {
             throw new CodedException(
                     ErrorCode.FILE_NOT_FOUND, "Cannot find '%s': %s".formatted(location, bad.getMessage()), bad);
@@ -52,36 +50,113 @@ record FileListing(Optional<Path> folder, List<FileStatus> files) {
         }
     }
 
-    private static void collect(FileSystem system, FileStatus entry, List<FileStatus> files) throws IOException {
-        if (entry.isFile()) {
-            files.add(entry);
-            return;
-        }
-        FileStatus[] children = system.listStatus(entry.getPath(), FileListing::visible);
-        Arrays.sort(children);
-        for (FileStatus child : children) {
-            collect(system, child, files);
-        }
+    public Size size() {
+        return new Size(
+                files.size(), files.stream().mapToLong(FileStatus::getLen).sum());
     }
 
-    /** The {@code column=value} subfolders on the way to a file, each as its two parts. A value may be null. */
-    List<String[]> partitionOf(FileStatus file) {
-        List<String[]> columns = new ArrayList<>();
-        int top = folder.map(Path::depth).orElse(Integer.MAX_VALUE);
-        for (Path parent = file.getPath().getParent();
-                parent != null && parent.depth() > top;
-                parent = parent.getParent()) {
-            String[] parts = parent.getName().split("=", 2);
-            if (parts.length == 2) {
-                boolean isNull = parts[1].equals(ExternalCatalogUtils.DEFAULT_PARTITION_NAME());
-                columns.add(0, new String[] {unescapePathName(parts[0]), isNull ? null : unescapePathName(parts[1])});
+    /** The path of a file from the base on. */
+    public String nameOf(FileStatus file) {
+        return below(base, file.getPath());
+    }
+
+    /** Called once the files have been read: one that has changed since it was listed may have been read in part. */
+    public void requireUnchanged() {
+        files.parallelStream().forEach(listed -> {
+            try {
+                FileStatus now = system.getFileStatus(listed.getPath());
+                if (now.getLen() != listed.getLen() || now.getModificationTime() != listed.getModificationTime()) {
+                    throw ReadErrorClassifier.changed(listed.getPath());
+                }
+            } catch (IOException failure) {
+                throw ReadErrorClassifier.file(listed.getPath(), failure);
+            }
+        });
+    }
+
+    private static FileListing list(String location, FileSystem system, Path path) throws IOException {
+        Path existing = path;
+        while (!existing.isRoot() && !system.exists(existing)) {
+            existing = existing.getParent();
+        }
+        FileStatus start = system.getFileStatus(existing);
+        SortedSet<FileStatus> matches = new TreeSet<>();
+        if (existing.equals(path)) {
+            matches.add(start);
+        } else {
+            for (String pattern : GlobExpander.expand(below(existing, path))) {
+                matches.addAll(matching(system, start, pattern));
             }
         }
-        return columns;
+        if (matches.isEmpty()) {
+            throw new CodedException(ErrorCode.FILE_NOT_FOUND, location + " does not exist.");
+        }
+        Set<FileStatus> files = new LinkedHashSet<>();
+        for (FileStatus match : matches) {
+            collect(system, match, files);
+        }
+        if (files.isEmpty()) {
+            throw new CodedException(ErrorCode.FILE_NOT_FOUND, location + " holds no Parquet or CSV files.");
+        }
+        Path base = start.isDirectory() ? existing : existing.getParent();
+        FileListing listing = new FileListing(system, base, List.copyOf(files));
+        if (isLocal(system)) {
+            LocalFolderReader.requireEachReadableOnce(listing);
+        }
+        return listing;
     }
 
-    private static boolean visible(Path path) {
-        String name = path.getName();
+    /** Hadoop's wildcards, one name at a time. Hadoop's own search would pass over whatever it cannot examine. */
+    private static List<FileStatus> matching(FileSystem system, FileStatus start, String pattern) throws IOException {
+        List<FileStatus> matches = List.of(start);
+        for (String part : pattern.split("/+")) {
+            GlobPattern glob = new GlobPattern(part);
+            Predicate<String> wanted = name -> glob.matches(name) && (!glob.hasWildcard() || isVisible(name));
+            List<FileStatus> next = new ArrayList<>();
+            for (FileStatus match : matches) {
+                if (match.isDirectory()) {
+                    next.addAll(entries(system, match.getPath(), wanted));
+                }
+            }
+            matches = next;
+        }
+        return matches;
+    }
+
+    private static void collect(FileSystem system, FileStatus entry, Set<FileStatus> files) throws IOException {
+        if (entry.isDirectory()) {
+            for (FileStatus child : new TreeSet<>(entries(system, entry.getPath(), FileListing::isVisible))) {
+                collect(system, child, files);
+            }
+        } else if (entry.getPath().getName().endsWith("._COPYING_")) {
+            throw new CodedException(ErrorCode.UNSUPPORTED_INPUT, entry.getPath() + " is still being copied.");
+        } else {
+            files.add(entry);
+        }
+    }
+
+    private static List<FileStatus> entries(FileSystem system, Path folder, Predicate<String> wanted)
+            throws IOException {
+        if (isLocal(system)) {
+            return LocalFolderReader.entries(system, folder, wanted);
+        }
+        return RemoteIterators.<FileStatus>toList(RemoteIterators.filteringRemoteIterator(
+                RemoteIterators.typeCastingRemoteIterator(system.listLocatedStatus(folder)),
+                (FileStatus entry) -> wanted.test(entry.getPath().getName())));
+    }
+
+    private static String below(Path folder, Path path) {
+        return path.toUri()
+                .getPath()
+                .substring(folder.toUri().getPath().length())
+                .replaceFirst("^/", "");
+    }
+
+    private static boolean isLocal(FileSystem system) {
+        return system.getUri().getScheme().equals("file");
+    }
+
+    private static boolean isVisible(String name) {
         return !name.startsWith(".") && (!name.startsWith("_") || name.contains("="));
     }
 }

@@ -10,6 +10,7 @@ import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.catalyst.util.QuotingUtils;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
@@ -29,6 +30,13 @@ public record InputSchema(String owner, StructType schema) {
             throw new CodedException(ErrorCode.UNSUPPORTED_INPUT, owner + " has no columns.");
         }
         byName(owner, schema);
+        String reserved = ParquetFileFormat.ROW_INDEX_TEMPORARY_COLUMN_NAME();
+        if (Arrays.asList(schema.fieldNames()).contains(reserved)) {
+            throw new CodedException(
+                    ErrorCode.UNSUPPORTED_INPUT,
+                    "%s has a column named %s, which Spark would replace with row numbers. Rename it."
+                            .formatted(owner, reserved));
+        }
     }
 
     public void requireIn(InputSchema other) {
@@ -52,6 +60,10 @@ public record InputSchema(String owner, StructType schema) {
         for (StructField extra : found.values()) {
             throw mismatch(other, "it has the extra column " + extra.name());
         }
+    }
+
+    boolean has(String name) {
+        return byName(owner, schema).containsKey(key(name));
     }
 
     /** The type of the column of this name; a string if there is none. */

@@ -3,46 +3,98 @@ package hypercube.store.input;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.types.DataType;
 
 /** The rows that a load gives one table, checked as far as they can be before anything is written. */
-public record LoadInput(Dataset<Row> rows, long bytes) {
+public final class LoadInput {
+    private final Dataset<Row> rows;
+    private final List<FileListing> listings;
+
+    /** One for each listing; none if the files are CSV. */
+    private final List<ParquetInput> parquet;
+
+    private LoadInput(Dataset<Row> rows, List<FileListing> listings, List<ParquetInput> parquet) {
+        this.rows = rows;
+        this.listings = listings;
+        this.parquet = parquet;
+    }
+
     /** @param table the columns that the files must have, for an append */
-    public static LoadInput read(SparkSession spark, List<String> paths, Optional<InputSchema> table) {
+    public static LoadInput read(SparkSession spark, List<FileListing> listings, Optional<InputSchema> table) {
         Configuration hadoop = spark.sessionState().newHadoopConf();
-        List<FileListing> listings =
-                paths.stream().map(path -> FileListing.of(path, hadoop)).toList();
+        List<ParquetInput> parquet = areCsv(listings) ? List.of() : readParquet(spark, listings, table, hadoop);
+        List<Dataset<Row>> parts = parquet.isEmpty()
+                ? List.of(CsvInput.read(spark, listings, table, hadoop))
+                : parquet.stream().map(ParquetInput::rows).toList();
+
+        InputSchema columns = table.orElseGet(() -> columnsOf(listings.get(0), parts.get(0)));
+        for (int part = 0; part < parts.size(); part++) {
+            columns.requireIn(columnsOf(listings.get(part), parts.get(part)));
+        }
+        return new LoadInput(
+                parts.stream().map(columns::arrange).reduce(Dataset::union).orElseThrow(), listings, parquet);
+    }
+
+    public Dataset<Row> rows() {
+        return rows;
+    }
+
+    public long bytes() {
+        return listings.stream().mapToLong(listing -> listing.size().bytes()).sum();
+    }
+
+    /** Refuses the load unless its files are still as they were listed, and gave the rows that their footers count. */
+    public void verify(long writtenRows) {
+        listings.forEach(FileListing::requireUnchanged);
+        long counted = parquet.stream().mapToLong(ParquetInput::rowsInFooters).sum();
+        if (!parquet.isEmpty() && writtenRows != counted) {
+            Path culprit = parquet.stream()
+                    .flatMap(input -> input.miscountedFile().stream())
+                    .findFirst()
+                    .orElse(listings.get(0).base());
+            throw new CodedException(
+                    ErrorCode.CORRUPT_FILE,
+                    "Cannot read %s exactly: the footers of the load count %,d rows, and its files gave %,d."
+                            .formatted(culprit, counted, writtenRows));
+        }
+    }
+
+    private static boolean areCsv(List<FileListing> listings) {
         List<FileStatus> files =
                 listings.stream().flatMap(listing -> listing.files().stream()).toList();
-        List<FileStatus> csv = files.stream().filter(CsvFile::isOne).toList();
-        if (!csv.isEmpty() && csv.size() < files.size()) {
-            FileStatus other = files.stream()
-                    .filter(file -> !CsvFile.isOne(file))
-                    .findFirst()
-                    .orElseThrow();
+        Optional<FileStatus> csv = files.stream().filter(CsvFile::isOne).findFirst();
+        Optional<FileStatus> other =
+                files.stream().filter(file -> !CsvFile.isOne(file)).findFirst();
+        if (csv.isPresent() && other.isPresent()) {
             throw new CodedException(
                     ErrorCode.UNSUPPORTED_INPUT,
                     "%s is CSV and %s is not; load one format into a table at a time."
-                            .formatted(csv.get(0).getPath(), other.getPath()));
+                            .formatted(csv.get().getPath(), other.get().getPath()));
         }
-        List<Dataset<Row>> parts = csv.isEmpty()
-                ? listings.stream()
-                        .map(listing -> ParquetInput.read(spark, listing, hadoop))
-                        .toList()
-                : List.of(CsvInput.read(spark, listings, table, hadoop));
+        return csv.isPresent();
+    }
 
-        InputSchema columns =
-                table.orElseGet(() -> new InputSchema(paths.get(0), parts.get(0).schema()));
-        for (int part = 0; part < parts.size(); part++) {
-            columns.requireIn(new InputSchema(paths.get(part), parts.get(part).schema()));
-        }
-        return new LoadInput(
-                parts.stream().map(columns::arrange).reduce(Dataset::union).orElseThrow(),
-                files.stream().mapToLong(FileStatus::getLen).sum());
+    private static List<ParquetInput> readParquet(
+            SparkSession spark, List<FileListing> listings, Optional<InputSchema> table, Configuration hadoop) {
+        Map<String, DataType> inferred = FolderColumns.inferTypes(listings);
+        Function<String, DataType> folderTypes =
+                name -> table.isPresent() ? table.get().typeOf(name) : inferred.get(InputSchema.key(name));
+        return listings.stream()
+                .map(listing -> ParquetInput.read(spark, listing, folderTypes, hadoop))
+                .toList();
+    }
+
+    /** All files of a listing have the same columns, so its first one stands for them in messages. */
+    private static InputSchema columnsOf(FileListing listing, Dataset<Row> rows) {
+        return new InputSchema(listing.files().get(0).getPath().toString(), rows.schema());
     }
 }

@@ -1,6 +1,9 @@
 package hypercube.store.input;
 
+import static java.util.stream.Collectors.toMap;
 import static org.apache.spark.sql.functions.call_function;
+import static org.apache.spark.sql.functions.concat;
+import static org.apache.spark.sql.functions.input_file_name;
 import static org.apache.spark.sql.functions.lit;
 import static org.apache.spark.sql.functions.raise_error;
 import static org.apache.spark.sql.functions.timestamp_micros;
@@ -9,111 +12,134 @@ import static org.apache.spark.sql.functions.when;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import hypercube.store.table.ReaderSettings;
-import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.apache.commons.lang3.ArrayUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.format.converter.ParquetMetadataConverter;
-import org.apache.parquet.hadoop.Footer;
-import org.apache.parquet.hadoop.metadata.ParquetMetadata;
-import org.apache.parquet.hadoop.util.HadoopInputFile;
-import org.apache.parquet.schema.LogicalTypeAnnotation.TimeUnit;
-import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
-import org.apache.spark.sql.AnalysisException;
+import org.apache.hadoop.fs.Path;
+import org.apache.spark.paths.SparkPath;
 import org.apache.spark.sql.Column;
-import org.apache.spark.sql.DataFrameReader;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.CatalystTypeConverters;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.PartitionDirectory;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
-import org.apache.spark.sql.execution.datasources.parquet.ParquetFooterReader;
-import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter;
+import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import scala.Option;
+import scala.jdk.javaapi.CollectionConverters;
 
-/** Reads Parquet files. Spark alone would trust one file's schema, and fill the others' missing columns with NULL. */
-final class ParquetInput {
-    /** @param nanos the columns of nanosecond timestamps, which Spark reads as numbers, and the type that each becomes */
-    private record Described(InputSchema columns, Map<String, DataType> nanos) {}
-
-    private ParquetInput() {}
-
-    static Dataset<Row> read(SparkSession spark, FileListing listing, Configuration hadoop) {
-        var converter = new ParquetToSparkSchemaConverter(spark.sessionState().conf());
-        List<Described> files = listing.files().parallelStream()
-                .map(file -> describe(file, converter, hadoop))
+/**
+ * The rows of a listing's Parquet files. Spark alone would trust one file's schema, and fill the others' missing columns
+ * with NULL.
+ */
+record ParquetInput(Dataset<Row> rows, List<ParquetFooter> footers) {
+    /** @param folderTypes the type of each column that folders give, by its name */
+    static ParquetInput read(
+            SparkSession spark, FileListing listing, Function<String, DataType> folderTypes, Configuration hadoop) {
+        SQLConf settings = spark.sessionState().conf();
+        List<ParquetFooter> footers = listing.files().parallelStream()
+                .map(file -> ParquetFooter.of(file, settings, hadoop))
                 .toList();
-        Described first = files.get(0);
-        for (Described file : files) {
-            first.columns.requireIn(file.columns);
-            if (!file.nanos.equals(first.nanos)) {
+        ParquetFooter first = footers.get(0);
+        for (ParquetFooter footer : footers) {
+            first.columns().requireIn(footer.columns());
+            if (!footer.nanos().equals(first.nanos())) {
                 throw new CodedException(
                         ErrorCode.SCHEMA_MISMATCH,
                         "%s and %s have different timestamp columns."
-                                .formatted(first.columns.owner(), file.columns.owner()));
+                                .formatted(
+                                        first.columns().owner(),
+                                        footer.columns().owner()));
             }
         }
-        DataFrameReader reader = spark.read()
-                .schema(first.columns.schema())
-                .option("__globPaths__", false)
-                .options(ReaderSettings.STRICT);
-        listing.folder().ifPresent(folder -> reader.option("basePath", folder.toString()));
-        Dataset<Row> rows = reader.parquet(
-                listing.files().stream().map(file -> file.getPath().toString()).toArray(String[]::new));
-        if (rows.inputFiles().length != files.size()) {
-            throw new CodedException(
-                    ErrorCode.UNSUPPORTED_INPUT,
-                    "Spark would skip a file at %s; its name must not start with '_' or '.', nor end in '._COPYING_'."
-                            .formatted(first.columns.owner()));
-        }
-        return rows.select(Arrays.stream(rows.columns())
-                .map(name ->
-                        first.nanos.containsKey(name) ? inMicros(name, first.nanos.get(name)) : InputSchema.named(name))
-                .toArray(Column[]::new));
+        ListedFileIndex index = index(listing, first.columns(), folderTypes);
+        Int96PrecisionCheck.run(spark, footers, hadoop);
+        var relation = new HadoopFsRelation(
+                index,
+                index.partitionSchema(),
+                first.columns().schema(),
+                Option.empty(),
+                new ParquetFileFormat(),
+                scala.collection.immutable.Map.from(CollectionConverters.asScala(ReaderSettings.STRICT)),
+                spark);
+        Dataset<Row> rows = spark.baseRelationToDataFrame(relation);
+        Column[] columns = Arrays.stream(rows.columns())
+                .map(name -> first.nanos().containsKey(name)
+                        ? inMicros(name, first.nanos().get(name))
+                        : InputSchema.named(name))
+                .toArray(Column[]::new);
+        return new ParquetInput(rows.select(columns), footers);
     }
 
-    private static Described describe(FileStatus file, ParquetToSparkSchemaConverter converter, Configuration hadoop) {
-        ParquetMetadata footer = footerOf(file, hadoop);
-        Map<String, DataType> nanos = new HashMap<>();
-        for (ColumnDescriptor column : footer.getFileMetaData().getSchema().getColumns()) {
-            if (column.getPrimitiveType().getLogicalTypeAnnotation() instanceof TimestampLogicalTypeAnnotation stamp
-                    && stamp.getUnit() == TimeUnit.NANOS) {
-                if (column.getPath().length > 1) {
-                    throw unsupported(file, "nanosecond timestamps inside " + column.getPath()[0]);
-                }
-                nanos.put(
-                        column.getPath()[0],
-                        stamp.isAdjustedToUTC() ? DataTypes.TimestampType : DataTypes.TimestampNTZType);
-            }
-        }
-        try {
-            var schema = ParquetFileFormat.readSchemaFromFooter(new Footer(file.getPath(), footer), converter);
-            return new Described(new InputSchema(file.getPath().toString(), schema), nanos);
-        } catch (Exception failure) { // Scala throws checked exceptions undeclared.
-            if (failure instanceof AnalysisException analysis) {
-                throw unsupported(file, analysis.getSimpleMessage().replaceFirst("\\.? SQLSTATE.*", ""));
-            }
-            throw failure;
-        }
+    long rowsInFooters() {
+        return footers.stream().mapToLong(ParquetFooter::rows).sum();
     }
 
-    private static ParquetMetadata footerOf(FileStatus file, Configuration hadoop) {
-        try {
-            return ParquetFooterReader.readFooter(
-                    HadoopInputFile.fromStatus(file, hadoop), ParquetMetadataConverter.SKIP_ROW_GROUPS);
-        } catch (IOException | RuntimeException failure) {
-            if (String.valueOf(failure.getMessage()).contains("is not a Parquet file")) {
+    /** Reads the files again, to find one that does not give the rows that its footer counts. */
+    Optional<Path> miscountedFile() {
+        Map<Path, Long> counts = rows.groupBy(input_file_name()).count().collectAsList().stream()
+                .collect(toMap(row -> SparkPath.fromUrlString(row.getString(0)).toPath(), row -> row.getLong(1)));
+        return footers.stream()
+                .filter(footer -> counts.getOrDefault(footer.file().getPath(), 0L) != footer.rows())
+                .map(footer -> footer.file().getPath())
+                .findFirst();
+    }
+
+    /** Some writers keep a folder's column in the files too. The files' own values are then the ones that are loaded. */
+    private static ListedFileIndex index(FileListing listing, InputSchema own, Function<String, DataType> folderTypes) {
+        InputSchema first = null;
+        StructType added = null;
+        List<PartitionDirectory> partitions = new ArrayList<>();
+        for (FileStatus file : listing.files()) {
+            List<String[]> columns = FolderColumns.of(listing, file).stream()
+                    .filter(column -> !own.has(column[0]))
+                    .toList();
+            StructType schema = new StructType(columns.stream()
+                    .map(column -> DataTypes.createStructField(column[0], folderTypes.apply(column[0]), true))
+                    .toArray(StructField[]::new));
+            InputSchema all = new InputSchema(
+                    file.getPath().toString(),
+                    new StructType(ArrayUtils.addAll(own.schema().fields(), schema.fields())));
+            if (first == null) {
+                first = all;
+                added = schema;
+            }
+            first.requireIn(all);
+            partitions.add(PartitionDirectory.apply(values(file, columns, added), new FileStatus[] {file}));
+        }
+        return new ListedFileIndex(listing, added, partitions);
+    }
+
+    private static InternalRow values(FileStatus file, List<String[]> columns, StructType schema) {
+        Object[] values = new Object[schema.size()];
+        List<String> keys =
+                Arrays.stream(schema.fieldNames()).map(InputSchema::key).toList();
+        for (String[] column : columns) {
+            int at = keys.indexOf(InputSchema.key(column[0]));
+            DataType type = schema.fields()[at].dataType();
+            Object value = CsvValue.parse(column[1], type);
+            if (value == CsvValue.MISFIT) {
                 throw new CodedException(
-                        ErrorCode.CORRUPT_FILE,
-                        file.getPath() + " is not a whole Parquet file. (A CSV file's name must end in .csv or .tsv.)",
-                        failure);
+                        ErrorCode.SCHEMA_MISMATCH,
+                        "The column %s is %s, which cannot hold exactly the value '%s' in the path of %s."
+                                .formatted(column[0], type.sql(), column[1], file.getPath()));
             }
-            throw ReadErrorClassifier.file(file.getPath(), failure);
+            values[at] = CatalystTypeConverters.convertToCatalyst(value);
         }
+        return new GenericInternalRow(values);
     }
 
     /** pandas writes nanoseconds by default. Spark keeps microseconds, so the rest must be zero. */
@@ -123,16 +149,10 @@ final class ParquetInput {
                         ErrorCode.UNSUPPORTED_INPUT,
                         "The column %s has timestamps finer than a microsecond; round them first.".formatted(name))
                 .getMessage();
-        return when(nanos.mod(1000).notEqual(0), raise_error(lit(tooFine + "\n")))
+        Column refusal = raise_error(concat(lit(tooFine + " They are in "), input_file_name(), lit(".\n")));
+        return when(nanos.mod(1000).notEqual(0), refusal)
                 .otherwise(timestamp_micros(call_function("div", nanos, lit(1000))))
                 .cast(type)
                 .as(name);
-    }
-
-    private static CodedException unsupported(FileStatus file, String what) {
-        return new CodedException(
-                ErrorCode.UNSUPPORTED_INPUT,
-                "%s holds a type that Spark lacks: %s. Write that column as text, and load again."
-                        .formatted(file.getPath(), what));
     }
 }

@@ -6,6 +6,8 @@ import java.io.FileNotFoundException;
 import java.io.InterruptedIOException;
 import java.net.SocketException;
 import java.net.UnknownHostException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -36,16 +38,23 @@ public final class ReadErrorClassifier {
         return Optional.empty();
     }
 
-    static CodedException file(Object path, Throwable failure) {
+    static CodedException changed(Object path) {
+        return new CodedException(
+                ErrorCode.CORRUPT_FILE, path + " changed while it was being read. Load it again when it is complete.");
+    }
+
+    public static CodedException file(Object path, Throwable failure) {
         ErrorCode code = ErrorCode.CORRUPT_FILE;
         if (ExceptionUtils.hasCause(failure, FileNotFoundException.class)
+                || ExceptionUtils.hasCause(failure, AccessDeniedException.class)
                 || ExceptionUtils.hasCause(failure, AccessControlException.class)) {
             code = ErrorCode.FILE_NOT_FOUND;
         } else if (PASSING.stream().anyMatch(type -> ExceptionUtils.indexOfType(failure, type) >= 0)) {
             code = ErrorCode.STORAGE_UNAVAILABLE;
         }
         Throwable root = ExceptionUtils.getRootCause(failure);
-        String why = root.getMessage() == null ? root.toString() : root.getMessage();
+        String why =
+                root.getMessage() == null || root instanceof FileSystemException ? root.toString() : root.getMessage();
         return new CodedException(
                 code,
                 "Cannot read %s: %s".formatted(path, why.lines().findFirst().orElse("")),

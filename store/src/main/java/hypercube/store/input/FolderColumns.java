@@ -1,0 +1,108 @@
+package hypercube.store.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.DecimalType;
+
+/** The columns that {@code column=value} folders give to the files below them. */
+final class FolderColumns {
+    private static final Pattern ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
+    private static final Pattern WHOLE = Pattern.compile("-?(0|[1-9][0-9]*)");
+    private static final Pattern NUMBER =
+            Pattern.compile(WHOLE + "(\\.[0-9]+([eE][-+]?[0-9]+)?|[eE][-+][0-9]+)?|NaN|-?Infinity");
+    private static final Pattern MOMENT = Pattern.compile("\\d{4}-\\d\\d-\\d\\d( \\d\\d:\\d\\d:\\d\\d(\\.\\d)?)?");
+
+    private FolderColumns() {}
+
+    /** The name and the value of each, outermost first. A value may be null. */
+    static List<String[]> of(FileListing listing, FileStatus file) {
+        List<String[]> columns = new ArrayList<>();
+        String[] names = listing.nameOf(file).split("/");
+        for (int at = 0; at < names.length - 1; at++) {
+            String[] parts = names[at].split("=", 2);
+            if (parts.length == 2 && !parts[0].isEmpty()) {
+                boolean isNull = parts[1].equals(ExternalCatalogUtils.DEFAULT_PARTITION_NAME());
+                columns.add(new String[] {unescape(parts[0]), isNull ? null : unescape(parts[1])});
+            }
+        }
+        return columns;
+    }
+
+    /**
+     * The type of each column of Parquet files, by its {@link InputSchema#key}. It is the one that Spark would choose,
+     * unless that would alter a value or make two of them equal: then it is a string.
+     */
+    static Map<String, DataType> inferTypes(List<FileListing> listings) {
+        Map<String, Set<String>> values = new HashMap<>();
+        for (FileListing listing : listings) {
+            for (FileStatus file : listing.files()) {
+                for (String[] column : of(listing, file)) {
+                    Set<String> seen = values.computeIfAbsent(InputSchema.key(column[0]), name -> new HashSet<>());
+                    if (column[1] != null) {
+                        seen.add(column[1]);
+                    }
+                }
+            }
+        }
+        Map<String, DataType> types = new HashMap<>();
+        values.forEach((name, texts) -> types.put(
+                name,
+                candidates(texts).stream()
+                        .filter(type -> holdsApart(type, texts))
+                        .findFirst()
+                        .orElse(DataTypes.StringType)));
+        return types;
+    }
+
+    private static List<DataType> candidates(Set<String> texts) {
+        if (texts.isEmpty()) {
+            return List.of();
+        } else if (texts.stream().allMatch(WHOLE.asMatchPredicate())) {
+            int digits = texts.stream()
+                    .mapToInt(text -> text.replace("-", "").length())
+                    .max()
+                    .orElseThrow();
+            DataType decimal = DataTypes.createDecimalType(Math.min(digits, DecimalType.MAX_PRECISION()), 0);
+            return List.of(DataTypes.IntegerType, DataTypes.LongType, decimal);
+        } else if (texts.stream().allMatch(NUMBER.asMatchPredicate())) {
+            return List.of(DataTypes.DoubleType);
+        }
+        return texts.stream().allMatch(MOMENT.asMatchPredicate())
+                ? List.of(DataTypes.DateType, DataTypes.TimestampType)
+                : List.of();
+    }
+
+    private static boolean holdsApart(DataType type, Set<String> texts) {
+        Set<Object> values = new HashSet<>();
+        texts.forEach(text -> values.add(CsvValue.parse(text, type)));
+        return !values.contains(CsvValue.MISFIT) && values.size() == texts.size();
+    }
+
+    /** Spark escapes only ASCII, but pyarrow and DuckDB escape each byte of UTF-8. Other percent signs are plain text. */
+    private static String unescape(String text) {
+        return ESCAPES.matcher(text).replaceAll(escapes -> {
+            byte[] bytes = HexFormat.of().parseHex(escapes.group().replace("%", ""));
+            try {
+                return Matcher.quoteReplacement(
+                        UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+            } catch (CharacterCodingException notText) {
+                return escapes.group();
+            }
+        });
+    }
+}

@@ -1,0 +1,156 @@
+package hypercube.store.input;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.format.converter.ParquetMetadataConverter;
+import org.apache.parquet.hadoop.Footer;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.FileMetaData;
+import org.apache.parquet.hadoop.metadata.ParquetMetadata;
+import org.apache.parquet.hadoop.util.HadoopInputFile;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimeUnit;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageType;
+import org.apache.spark.sql.AnalysisException;
+import org.apache.spark.sql.execution.datasources.DataSourceUtils;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetFooterReader;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
+import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter;
+import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.types.ArrayType;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.DayTimeIntervalType;
+import org.apache.spark.sql.types.IntegerType;
+import org.apache.spark.sql.types.LongType;
+import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.StringType;
+import org.apache.spark.sql.types.StructField;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.types.UserDefinedType;
+import org.apache.spark.sql.types.VariantType;
+import org.apache.spark.sql.types.YearMonthIntervalType;
+
+/**
+ * What a Parquet file says that it holds.
+ *
+ * @param nanos the columns of nanosecond timestamps, which Spark reads as numbers, and the type that each becomes
+ */
+record ParquetFooter(FileStatus file, InputSchema columns, Map<String, DataType> nanos, boolean hasInt96, long rows) {
+    static ParquetFooter of(FileStatus file, SQLConf settings, Configuration hadoop) {
+        ParquetMetadata footer = read(file, hadoop);
+        MessageType stored = footer.getFileMetaData().getSchema();
+        return new ParquetFooter(
+                file,
+                new InputSchema(file.getPath().toString(), schemaOf(file, footer, settings)),
+                nanosOf(file, stored),
+                stored.getColumns().stream().anyMatch(Int96PrecisionCheck::isInt96),
+                footer.getBlocks().stream()
+                        .mapToLong(BlockMetaData::getRowCount)
+                        .sum());
+    }
+
+    private static ParquetMetadata read(FileStatus file, Configuration hadoop) {
+        try {
+            return ParquetFooterReader.readFooter(
+                    HadoopInputFile.fromStatus(file, hadoop), ParquetMetadataConverter.NO_FILTER);
+        } catch (IOException | RuntimeException failure) {
+            if (String.valueOf(failure.getMessage()).contains("is not a Parquet file")) {
+                throw new CodedException(
+                        ErrorCode.CORRUPT_FILE,
+                        file.getPath() + " is not a whole Parquet file. (A CSV file's name must end in .csv or .tsv.)",
+                        failure);
+            }
+            throw ReadErrorClassifier.file(file.getPath(), failure);
+        }
+    }
+
+    private static StructType schemaOf(FileStatus file, ParquetMetadata footer, SQLConf settings) {
+        FileMetaData metadata = footer.getFileMetaData();
+        SQLConf reading = settings.clone();
+        if (metadata.getKeyValueMetaData().containsKey(ParquetReadSupport.SPARK_METADATA_KEY())) {
+            // This annotation is how Spark stores a VOID column.
+            reading.setConfString(
+                    SQLConf.PARQUET_READER_RESPECT_UNKNOWN_TYPE_ANNOTATION().key(), "true");
+        }
+        var converter = new ParquetToSparkSchemaConverter(reading);
+        try {
+            StructType noted = ParquetFileFormat.readSchemaFromFooter(new Footer(file.getPath(), footer), converter);
+            StructType schema = (StructType) refined(converter.convert(metadata.getSchema()), noted);
+            DataSourceUtils.verifySchema(new ParquetFileFormat(), schema, true);
+            return schema.asNullable();
+        } catch (Exception failure) { // Scala throws checked exceptions undeclared.
+            if (failure instanceof AnalysisException analysis) {
+                throw unsupported(file, analysis.getSimpleMessage().replaceFirst("\\.? SQLSTATE.*", ""));
+            }
+            throw failure;
+        }
+    }
+
+    /**
+     * Spark notes its schema in the footer, and other writers keep that note when they change the columns. So the stored
+     * schema decides, and the note only tells the types that Parquet stores alike, such as an interval and a number.
+     */
+    private static DataType refined(DataType stored, DataType noted) {
+        if (stored instanceof StructType struct && noted instanceof StructType notes) {
+            return new StructType(Arrays.stream(struct.fields())
+                    .map(field -> DataTypes.createStructField(
+                            field.name(), refined(field.dataType(), typeIn(notes, field)), true))
+                    .toArray(StructField[]::new));
+        } else if (stored instanceof ArrayType array && noted instanceof ArrayType note) {
+            return ArrayType.apply(refined(array.elementType(), note.elementType()));
+        } else if (stored instanceof MapType map && noted instanceof MapType note) {
+            return MapType.apply(refined(map.keyType(), note.keyType()), refined(map.valueType(), note.valueType()));
+        }
+        return isStoredAs(noted, stored) ? noted : stored;
+    }
+
+    private static DataType typeIn(StructType notes, StructField field) {
+        return notes.getFieldIndex(field.name()).isDefined()
+                ? notes.apply(field.name()).dataType()
+                : field.dataType();
+    }
+
+    private static boolean isStoredAs(DataType noted, DataType stored) {
+        if (noted instanceof UserDefinedType<?> defined) {
+            return DataType.equalsIgnoreNullability(defined.sqlType(), refined(stored, defined.sqlType()));
+        } else if (noted instanceof VariantType && stored instanceof StructType struct) {
+            return Arrays.asList(struct.fieldNames()).containsAll(Set.of("metadata", "value"));
+        }
+        return noted instanceof YearMonthIntervalType && stored instanceof IntegerType
+                || noted instanceof DayTimeIntervalType && stored instanceof LongType
+                || noted instanceof StringType && stored instanceof StringType;
+    }
+
+    private static Map<String, DataType> nanosOf(FileStatus file, MessageType stored) {
+        Map<String, DataType> nanos = new HashMap<>();
+        for (ColumnDescriptor column : stored.getColumns()) {
+            if (column.getPrimitiveType().getLogicalTypeAnnotation() instanceof TimestampLogicalTypeAnnotation stamp
+                    && stamp.getUnit() == TimeUnit.NANOS) {
+                if (column.getPath().length > 1) {
+                    throw unsupported(file, "nanosecond timestamps inside " + column.getPath()[0]);
+                }
+                nanos.put(
+                        column.getPath()[0],
+                        stamp.isAdjustedToUTC() ? DataTypes.TimestampType : DataTypes.TimestampNTZType);
+            }
+        }
+        return nanos;
+    }
+
+    private static CodedException unsupported(FileStatus file, String what) {
+        return new CodedException(
+                ErrorCode.UNSUPPORTED_INPUT,
+                "%s holds a type that Spark lacks: %s. Write that column as text, and load again."
+                        .formatted(file.getPath(), what));
+    }
+}
