@@ -56,6 +56,18 @@ class CommandsTest {
     }
 
     @Test
+    void textBeyondAsciiSurvivesALocaleThatIsNotInstalled() throws Exception {
+        String launcher = Terminal.ROOT.resolve("hypercube").toString();
+        for (String locale : List.of("LANG=xx_XX.UTF-8", "LANG=xx_XX.UTF-8 LC_CTYPE=C.UTF-8")) {
+            var script = "unset LC_ALL LC_CTYPE; " + locale + " exec \"$0\" \"$(printf 'z\\303\\274rich')\"";
+            var ended = terminal.startProgram(List.of("sh", "-c", script, launcher))
+                    .end()
+                    .with(2);
+            assertTrue(ended.err().contains("'zürich'"), ended.err());
+        }
+    }
+
+    @Test
     void aQueryPublishesTheReportThatItPrints() throws Exception {
         var estimate = terminal.json("explain", TRIANGLE, "--workers", "64");
         var query = terminal.run(
