@@ -1,9 +1,11 @@
 package hypercube.gateway;
 
+import com.google.common.io.FileBackedOutputStream;
 import hypercube.gateway.internals.SparkInternals;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.disk.VerifiedOutput;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -13,6 +15,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Options.Rename;
@@ -24,6 +27,7 @@ import org.apache.hadoop.hdfs.DistributedFileSystem;
 /** The files that a gateway keeps beside the store's, on HDFS or a local disk. Works on executors too. */
 public final class GatewayFiles {
     private static final int MAX_NAME_BYTES = 240;
+    private static final int TAIL_BYTES_IN_MEMORY = 1 << 20;
     private static final Configuration HADOOP = SparkInternals.hadoopSettings();
     private static final FileSystem LOCAL = new PlainLocalFileSystem();
 
@@ -50,11 +54,44 @@ public final class GatewayFiles {
         return VerifiedOutput.of(of(file), file, of(file).create(file));
     }
 
-    /** On HDFS it begins a new block. A DataNode that reopens one keeps space reserved for it, until it has none left. */
-    public static VerifiedOutput append(Path file) throws IOException {
+    /**
+     * On HDFS each append begins a new block, since a DataNode that reopens one keeps space reserved for it until it has
+     * none left. A file may have only so many blocks, so the short ones at its end are rewritten as one when they would
+     * fill it. A failure may therefore leave the file shorter than it was.
+     */
+    public static void append(Path file, byte[] bytes) throws IOException {
         var disk = of(file);
-        return VerifiedOutput.of(
-                disk, file, disk instanceof DistributedFileSystem hdfs ? hdfs.append(file, true) : disk.append(file));
+        if (!(disk instanceof DistributedFileSystem hdfs)) {
+            try (var out = VerifiedOutput.of(disk, file, disk.append(file))) {
+                out.write(bytes);
+            }
+            return;
+        }
+        FileStatus status = hdfs.getFileStatus(file);
+        long tailBytes = status.getLen() % status.getBlockSize();
+        var tail = new FileBackedOutputStream(TAIL_BYTES_IN_MEMORY);
+        try {
+            if (tailBytes > 0 && tailBytes + bytes.length >= status.getBlockSize()) {
+                cutOff(hdfs, file, status.getLen() - tailBytes, tail);
+            }
+            try (var out = VerifiedOutput.of(hdfs, file, hdfs.append(file, true))) {
+                tail.asByteSource().copyTo(out);
+                out.write(bytes);
+            }
+        } finally {
+            tail.reset();
+        }
+    }
+
+    /** Moves the end of a file into {@code tail}. HDFS truncates at once only where a block ends. */
+    private static void cutOff(FileSystem hdfs, Path file, long offset, OutputStream tail) throws IOException {
+        try (var in = hdfs.open(file)) {
+            in.seek(offset);
+            in.transferTo(tail);
+        }
+        if (!hdfs.truncate(file, offset)) {
+            throw new IOException("No block of %s ends at %,d.".formatted(file, offset));
+        }
     }
 
     public static void write(Path file, byte[] bytes) throws IOException {

@@ -72,19 +72,51 @@ public record FileTransferArea(Path root) {
             throw new CodedException(
                     ErrorCode.BAD_OPTION, "%s has %d bytes, so it cannot go on at %d.".formatted(name, length, offset));
         }
-        try (var out = offset == 0 ? GatewayFiles.create(file) : GatewayFiles.append(file)) {
-            out.write(bytes);
+        if (offset == 0) {
+            try (var out = GatewayFiles.create(file)) {
+                out.write(bytes);
+            }
+        } else {
+            GatewayFiles.append(file, bytes);
         }
         return disk.makeQualified(file);
     }
 
-    /** Removes what clients have abandoned. */
+    /** Removes what clients have abandoned: the folders in which nothing has been written for a day. */
     public void sweep() throws IOException {
         var disk = GatewayFiles.of(root);
         for (FileStatus entry : disk.exists(root) ? disk.listStatus(root) : new FileStatus[0]) {
-            if (entry.getModificationTime() < System.currentTimeMillis() - KEPT.toMillis()) {
+            if (entry.getModificationTime() < System.currentTimeMillis() - KEPT.toMillis()
+                    && isUnchangedSince(entry, diskMillis() - KEPT.toMillis())) {
                 disk.delete(entry.getPath(), true);
             }
+        }
+    }
+
+    /** The time by the clock that stamps the files, which need not agree with this gateway's. */
+    private long diskMillis() throws IOException {
+        var disk = GatewayFiles.of(root);
+        var probe = new Path(root, "clock-" + UUID.randomUUID());
+        disk.mkdirs(probe);
+        long millis = disk.getFileStatus(probe).getModificationTime();
+        disk.delete(probe, true);
+        return millis;
+    }
+
+    private boolean isUnchangedSince(FileStatus entry, long millis) throws IOException {
+        if (entry.getModificationTime() >= millis) {
+            return false;
+        }
+        try {
+            for (FileStatus child :
+                    entry.isDirectory() ? GatewayFiles.of(root).listStatus(entry.getPath()) : new FileStatus[0]) {
+                if (!isUnchangedSince(child, millis)) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (FileNotFoundException removedMeanwhile) {
+            return false;
         }
     }
 
