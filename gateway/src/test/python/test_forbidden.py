@@ -10,6 +10,7 @@ from pyspark.sql.datasource import DataSource
 
 STATEMENTS = {
     "load": "CALL load(map('edges', array('/etc/passwd')))",
+    "loaded": "CALL loaded('monday')",
     "upload": "CALL upload('a', 0, X'00')",
     "generate": "CALL generate(1000, 1, '{home}/data')",
     "expire": "CALL expire(1)",

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
+import hypercube.cli.client.LoadSourceArgument.Located;
 import hypercube.gateway.CodedFailure;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -18,13 +19,18 @@ import java.util.function.UnaryOperator;
 
 /** A request for one new version. It always has a key, so it is safe to repeat at another gateway. */
 public record LoadRequest(List<LoadSourceArgument> sources, boolean append, String key) {
-    private record LocatedSource(LoadSourceArgument source, String url) {}
-
     /** Returns the version once it is saved. */
     public long run(FailoverSession gateways, ProgressWatcher watcher) {
-        var located = sources.stream()
-                .flatMap(source -> source.urlsFor(gateways).stream().map(url -> new LocatedSource(source, url)))
-                .toList();
+        // A repeat does not look at its files, which may be gone by now.
+        if (sources.stream().anyMatch(source -> source.needsUpload(gateways))) {
+            Long earlier = gateways.withFailover(gateway -> gateway.call("loaded", Map.of("key", key)))
+                    .get(0)
+                    .getAs("version");
+            if (earlier != null) {
+                return earlier;
+            }
+        }
+        var located = sources.stream().map(source -> source.locate(gateways)).toList();
         var inDoubt = new AtomicBoolean();
         try {
             return gateways.withFailover(gateway -> {
@@ -38,8 +44,8 @@ public record LoadRequest(List<LoadSourceArgument> sources, boolean append, Stri
         } catch (RuntimeException thrown) {
             var failure = CodedFailure.of(thrown);
             var message = failure.message();
-            for (LocatedSource place : located) {
-                message = message.replace(place.url, place.source.path());
+            for (Located place : located) {
+                message = message.replace(place.url(), place.shownAs());
             }
             if (inDoubt.get() || failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
                 throw new CodedException(
@@ -51,7 +57,7 @@ public record LoadRequest(List<LoadSourceArgument> sources, boolean append, Stri
         }
     }
 
-    private long send(List<LocatedSource> located, GatewaySession gateway, String id) {
+    private long send(List<Located> located, GatewaySession gateway, String id) {
         var parameters = new HashMap<String, Object>(Map.of("append", append, "key", key, "id", id));
         UnaryOperator<String> parameter = value -> {
             var name = "value" + parameters.size();
@@ -60,14 +66,20 @@ public record LoadRequest(List<LoadSourceArgument> sources, boolean append, Stri
         };
         Map<String, List<String>> urlsByTable = located.stream()
                 .collect(groupingBy(
-                        place -> place.source.table(),
+                        place -> place.table(),
                         LinkedHashMap::new,
-                        mapping(place -> parameter.apply(place.url), toList())));
+                        mapping(place -> parameter.apply(place.url()), toList())));
         var tables = urlsByTable.entrySet().stream()
                 .map(table ->
                         "%s, array(%s)".formatted(parameter.apply(table.getKey()), String.join(", ", table.getValue())))
                 .collect(joining(", "));
-        var call = "CALL load(tables => map(%s), append => :append, key => :key, id => :id)".formatted(tables);
+        var sizes = located.stream()
+                .flatMap(place -> place.uploaded().stream()
+                        .map(size -> "%s, array(%sL, %sL)"
+                                .formatted(parameter.apply(place.url()), size.files(), size.bytes())))
+                .collect(joining(", "));
+        var call = "CALL load(tables => map(%s), append => :append, key => :key, id => :id, sizes => map(%s))"
+                .formatted(tables, sizes);
         return gateway.execute(call, parameters).get(0).getAs("version");
     }
 }

@@ -3,16 +3,19 @@ package hypercube.cli.client;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
-import java.io.IOException;
-import java.nio.file.Files;
+import hypercube.store.input.FileListing;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FileSystem;
 
 /** One {@code TABLE=PATH} of a load. A plain path is on this machine; a URL is read by the cluster. */
 public record LoadSourceArgument(String table, String path) {
+    /**
+     * @param shownAs what stands for the URL in messages
+     * @param uploaded what the cluster must find at the URL, if the files were uploaded
+     */
+    record Located(String table, String url, String shownAs, Optional<FileListing.Size> uploaded) {}
+
     public static LoadSourceArgument parse(String argument) {
         var parts = argument.split("=", 2);
         if (parts.length < 2 || parts[0].isEmpty() || parts[1].isEmpty()) {
@@ -24,40 +27,33 @@ public record LoadSourceArgument(String table, String path) {
         return new LoadSourceArgument(parts[0], parts[1].replaceFirst("^~(?=/)", System.getProperty("user.home")));
     }
 
-    /** Where the cluster finds the data, after an upload if it cannot see this machine's files. */
-    List<String> urlsFor(FailoverSession gateways) {
-        if (LocationParser.isUrl(path)) {
-            return List.of(path);
-        }
-        var local = Path.of(path).toAbsolutePath().normalize();
-        if (gateways.seeLocalFiles()) {
-            return List.of("file:" + local);
-        }
-        var matches = (Files.exists(local) ? Stream.of(local) : matchesOf(local))
-                .filter(match -> Files.isReadable(match)
-                        && !FileUpload.dataFilesIn(match).isEmpty())
-                .toList();
-        if (matches.isEmpty()) {
-            throw new CodedException(
-                    ErrorCode.FILE_NOT_FOUND,
-                    "There is no readable file at %s on this machine. For a path on the cluster, give a URL."
-                            .formatted(path));
-        }
-        return matches.stream()
-                .map(match -> gateways.withFailover(gateway -> FileUpload.of(match, gateway, gateways.progress())))
-                .toList();
+    /** Whether the cluster cannot see the files unless they are uploaded. */
+    boolean needsUpload(FailoverSession gateways) {
+        return !LocationParser.isUrl(path) && !gateways.seeLocalFiles();
     }
 
-    /** Wildcards mean here what they mean to the store. */
-    private static Stream<Path> matchesOf(Path pattern) {
+    /** Where the cluster finds the data, after an upload if it needs one. */
+    Located locate(FailoverSession gateways) {
+        String url = LocationParser.isUrl(path)
+                ? path
+                : "file:" + Path.of(path).toAbsolutePath().normalize();
+        if (!needsUpload(gateways)) {
+            return new Located(table, url, path, Optional.empty());
+        }
+        FileListing listing = list(url);
+        String copy = gateways.withFailover(gateway -> FileUpload.of(listing, gateway, gateways.progress()));
+        listing.requireUnchanged();
+        return new Located(table, copy, listing.base().toUri().getPath(), Optional.of(listing.size()));
+    }
+
+    private FileListing list(String url) {
         try {
-            var found = FileSystem.getLocal(new Configuration())
-                    .globStatus(new org.apache.hadoop.fs.Path("file", null, pattern.toString()));
-            return Stream.ofNullable(found)
-                    .flatMap(Stream::of)
-                    .map(match -> Path.of(match.getPath().toUri().getPath()));
-        } catch (IOException malformed) {
-            return Stream.empty();
+            return FileListing.of(url, new Configuration());
+        } catch (CodedException refusal) {
+            throw new CodedException(
+                    refusal.code(),
+                    refusal.reason().replace(url, path)
+                            + " (A plain path is on this machine. For one on the cluster, give a URL.)");
         }
     }
 }

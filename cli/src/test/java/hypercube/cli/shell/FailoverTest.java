@@ -5,16 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.cli.client.FailoverSession;
-import hypercube.cli.client.GatewayUrl;
+import hypercube.cli.client.GatewayProcess;
 import hypercube.cli.client.ProgressWatcher;
 import hypercube.cli.terminal.ProgressLine;
 import hypercube.cli.terminal.ResultTable;
 import hypercube.gateway.CodedFailure;
-import hypercube.gateway.server.GatewayServer;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
-import java.net.ServerSocket;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,9 +35,7 @@ class FailoverTest {
     private static final List<FailoverSession> OPENED = new ArrayList<>();
 
     private static Path folder;
-    private static int port;
-    private static int httpPort;
-    private static Process gateway;
+    private static GatewayProcess gateway;
 
     private static Client pinned;
     private static Client pinnedIndirectly;
@@ -60,7 +55,7 @@ class FailoverTest {
 
         Client(String statements) {
             var progress = new ProgressLine(System.err, ProgressLine.Screen.PLAIN);
-            var gateways = FailoverSession.remote(GatewayUrl.parseAll("sc://127.0.0.1:" + port), progress);
+            var gateways = FailoverSession.remote(gateway.urls(), progress);
             OPENED.add(gateways);
             interpreter = new ShellInterpreter(
                     gateways,
@@ -83,12 +78,8 @@ class FailoverTest {
     @Timeout(value = 10, unit = TimeUnit.MINUTES)
     static void killTheGateway(@TempDir Path temporary) throws Exception {
         folder = temporary;
-        try (var one = new ServerSocket(0);
-                var other = new ServerSocket(0)) {
-            port = one.getLocalPort();
-            httpPort = other.getLocalPort();
-        }
-        start();
+        gateway = new GatewayProcess(folder);
+        gateway.start();
         var operator = new Client(load("t", "x\n1\n", true) + load("u", "x\n1\n", true));
         pinned = new Client("CALL pin()");
         pinnedIndirectly = new Client("EXECUTE IMMEDIATE 'CALL hypercube.' || 'pin()'");
@@ -129,14 +120,14 @@ class FailoverTest {
         while (!operator.ask("CALL status('endless', 100)").startsWith("running")) {
             assertTrue(!interrupted.isDone(), interrupted::join);
         }
-        gateway.destroyForcibly().waitFor();
-        start();
+        gateway.kill();
+        gateway.start();
     }
 
     @AfterAll
     static void stop() throws InterruptedException {
         OPENED.forEach(FailoverSession::close);
-        gateway.destroyForcibly().waitFor();
+        gateway.kill();
     }
 
     @Test
@@ -231,41 +222,5 @@ class FailoverTest {
     private static String load(String table, String csv, boolean append) throws IOException {
         Path file = Files.writeString(Files.createTempFile(folder, table, ".csv"), csv);
         return "CALL load(map('%s', array('%s')), append => %s);".formatted(table, file, append);
-    }
-
-    private static void start() throws Exception {
-        Path settings = Files.writeString(folder.resolve("gateway.properties"), """
-                spark.master=local[4]
-                spark.driver.host=127.0.0.1
-                spark.ui.enabled=false
-                spark.hypercube.store=%s/store
-                spark.hypercube.gateway.port=%d
-                spark.hypercube.gateway.httpPort=%d
-                """.formatted(folder, port, httpPort));
-        Path log = folder.resolve("gateway.log");
-        var command = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin/java").toString(),
-                        "@../jvm.options",
-                        "-Xmx2g",
-                        GatewayServer.class.getName(),
-                        settings.toString())
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile());
-        command.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        command.environment().put("SPARK_LOCAL_IP", "127.0.0.1");
-        gateway = command.start();
-        while (!isReady()) {
-            assertTrue(gateway.isAlive(), Files.readString(log));
-            Thread.sleep(100);
-        }
-    }
-
-    private static boolean isReady() {
-        try (var page =
-                URI.create("http://127.0.0.1:" + httpPort + "/ready").toURL().openStream()) {
-            return true;
-        } catch (IOException notReady) {
-            return false;
-        }
     }
 }

@@ -21,15 +21,19 @@ import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.catalog.VersionScope;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import hypercube.store.input.FileListing;
 import hypercube.store.version.LoadVersion;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.catalyst.util.ArrayData;
 import org.apache.spark.sql.catalyst.util.MapData;
 
 /** The procedures that make, list, pin and expire load versions. */
@@ -45,8 +49,15 @@ final class StoreProcedures {
                             required("tables", createMapType(StringType, createArrayType(StringType))),
                             optional("append", BooleanType),
                             optional("key", StringType),
-                            optional("id", StringType)),
+                            optional("id", StringType),
+                            optional("sizes", createMapType(StringType, createArrayType(LongType)))),
                     StoreProcedures::load),
+            new Procedure(
+                    "loaded",
+                    "Gives the version that a load with this key has published, or NULL if there is none.",
+                    OPERATOR,
+                    List.of(required("key", StringType)),
+                    StoreProcedures::loaded),
             new Procedure(
                     "generate",
                     "Writes the reference tables as Parquet, to try things on.",
@@ -104,7 +115,14 @@ final class StoreProcedures {
         });
     }
 
+    private static ProcedureResult loaded(ProcedureCall call) {
+        return ProcedureResult.row(
+                "version BIGINT",
+                store(call).withKey(call.text("key")).map(LoadVersion::number).orElse(null));
+    }
+
     private static List<LoadSpec.Source> sources(ProcedureCall call) {
+        Map<String, FileListing.Size> sizes = sizes(call);
         MapData tables = call.need("tables", MapData.class);
         var sources = new ArrayList<LoadSpec.Source>();
         for (int i = 0; i < tables.numElements(); i++) {
@@ -115,9 +133,33 @@ final class StoreProcedures {
             if (paths.length == 0 || Arrays.asList(paths).contains(null)) {
                 throw call.bad("tables", "needs paths for " + table);
             }
-            Stream.of(paths).forEach(path -> sources.add(new LoadSpec.Source(table, path.toString())));
+            Stream.of(paths)
+                    .map(Object::toString)
+                    .forEach(path ->
+                            sources.add(new LoadSpec.Source(table, path, Optional.ofNullable(sizes.get(path)))));
+        }
+        if (!sources.stream().map(LoadSpec.Source::path).toList().containsAll(sizes.keySet())) {
+            throw call.bad("sizes", "names a path that is not among the tables'");
         }
         return sources;
+    }
+
+    private static Map<String, FileListing.Size> sizes(ProcedureCall call) {
+        var sizes = new HashMap<String, FileListing.Size>();
+        call.find("sizes", MapData.class).ifPresent(given -> {
+            for (int i = 0; i < given.numElements(); i++) {
+                ArrayData size = given.valueArray().isNullAt(i)
+                        ? null
+                        : given.valueArray().getArray(i);
+                if (size == null || size.numElements() != 2 || size.isNullAt(0) || size.isNullAt(1)) {
+                    throw call.bad("sizes", "needs array(files, bytes) for each path");
+                }
+                sizes.put(
+                        given.keyArray().getUTF8String(i).toString(),
+                        new FileListing.Size(size.getLong(0), size.getLong(1)));
+            }
+        });
+        return sizes;
     }
 
     private static ProcedureResult generate(ProcedureCall call) {

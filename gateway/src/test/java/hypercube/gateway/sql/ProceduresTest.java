@@ -221,6 +221,16 @@ class ProceduresTest {
         assertEquals(2, failure("CALL upload('../a', 0, X'00')", Map.of()).exitCode());
     }
 
+    @Test
+    void aFolderThatLacksSomeOfItsUploadIsNotLoaded() {
+        String file = row("CALL upload('half/b.csv', 0, :bytes)", "bytes", "a\n1\n".getBytes())
+                .getString(0);
+        var refusal = failure(
+                "CALL load(map('half', array(:folder)), sizes => map(:folder, array(2, 8)))",
+                Map.of("folder", file.replace("/b.csv", "")));
+        assertEquals(ErrorCode.FILE_NOT_FOUND, refusal.code());
+    }
+
     private static Row row(String sql, String name, Object value) {
         return SessionFactory.call(session, sql, Map.of(name, value)).get(0);
     }
