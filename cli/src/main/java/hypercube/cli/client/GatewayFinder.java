@@ -56,7 +56,7 @@ final class GatewayFinder implements Supplier<GatewaySession> {
 
     @Override
     public GatewaySession get() {
-        var limit = Instant.now().plus(PATIENCE);
+        Instant limit = null;
         while (true) {
             var calls = urls.stream().map(Connecting::to).toList();
             var chosen = choose(calls);
@@ -67,7 +67,10 @@ final class GatewayFinder implements Supplier<GatewaySession> {
                 return chosen.get().gateway;
             }
             rejectBadCredentials(calls);
-            if (Instant.now().isAfter(limit)) {
+            // A frozen gateway holds the first calls for as long as the whole patience, so that begins only now.
+            if (limit == null) {
+                limit = Instant.now().plus(PATIENCE);
+            } else if (Instant.now().isAfter(limit)) {
                 throw new CodedException(
                         ErrorCode.GATEWAY_UNAVAILABLE,
                         "No gateway answers at %s. Check the address and `hypercube cluster status`, and try again. A secure gateway answers only with HYPERCUBE_TOKEN set."
