@@ -6,7 +6,7 @@ import scala.collection.mutable
 import scala.concurrent.duration._
 
 import org.apache.spark.{SecurityManager, SparkConf}
-import org.apache.spark.deploy.DeployMessages.{ExecutorStateChanged, Heartbeat}
+import org.apache.spark.deploy.DeployMessages.{ExecutorStateChanged, Heartbeat, RegisterWorker}
 import org.apache.spark.deploy.ExecutorState
 import org.apache.spark.deploy.master.{Master, MasterArguments, RecoveryState, WorkerInfo, WorkerState}
 import org.apache.spark.deploy.master.MasterMessages.CheckForWorkerTimeOut
@@ -46,6 +46,9 @@ private final class SteadyMaster(env: RpcEnv, webPort: Int, security: SecurityMa
       case Look => dismissSilentWorkers()
       case Wake(worker) => worker.coresUsed -= worker.cores
       case CheckForWorkerTimeOut =>
+      // The worker has been told of this master, and will say which executors it runs. If it were registered before
+      // that, Spark would kill them as strangers.
+      case again: RegisterWorker if idToWorker.get(again.id).exists(_.state == WorkerState.UNKNOWN) =>
       case Heartbeat(worker, _) =>
         silentLooks -= worker
         super.receive(message)
