@@ -28,7 +28,9 @@ private final class ScratchBudget(measure: () => Seq[FreeSpace]) {
   private var changes = 0L
 
   final class Reservation private[ScratchBudget] (val query: QueryScope, granted: Bytes) extends AutoCloseable {
-    private[ScratchBudget] var written: Bytes = Map.empty
+
+    /** The most that it may have on the disks. A measurement may find any part of the tiles while they are mapped. */
+    private[ScratchBudget] var written = granted
     private[ScratchBudget] var unwritten = granted
 
     /** The tiles are on the disks, where measurements will find them. The cells may yet need `spilled`. */

@@ -12,6 +12,7 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.spark.sql.hypercube.FreeSpace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,6 +28,20 @@ class ScratchBudgetTest {
         var first = budget.reserve(query(), bytes(Map.of("a", 60L)));
         var second = CompletableFuture.runAsync(() -> budget.reserve(query(), bytes(Map.of("a", 60L, "b", 10L))));
         assertThrows(TimeoutException.class, () -> second.get(300, TimeUnit.MILLISECONDS));
+        first.close();
+        second.get();
+    }
+
+    @Test
+    void aRoundWaitsForOneWhoseTilesAreHalfWritten() throws Exception {
+        var free = new AtomicLong(100);
+        var budget = new ScratchBudget(() -> CollectionConverters.asScala(List.of(new FreeSpace("a", "1", free.get())))
+                .toSeq());
+        var first = budget.reserve(query(), bytes(Map.of("a", 60L)));
+        free.set(50);
+        var second = CompletableFuture.runAsync(() -> budget.reserve(query(), bytes(Map.of("a", 60L))));
+        assertThrows(TimeoutException.class, () -> second.get(300, TimeUnit.MILLISECONDS));
+        free.set(100);
         first.close();
         second.get();
     }
