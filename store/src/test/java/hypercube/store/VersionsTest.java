@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.catalog.VersionCatalog;
+import hypercube.store.catalog.VersionScope;
 import hypercube.store.error.ErrorCode;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.version.LoadVersion;
@@ -48,6 +49,21 @@ class VersionsTest {
         assertEquals(List.of("[1,1]"), it.rows("SELECT * FROM a, b"));
         it.spark().conf().set(VersionCatalog.VERSION, 4);
         assertFails(ErrorCode.UNKNOWN_VERSION, "no version 4; the latest is 3", () -> it.rows("SELECT * FROM a"));
+    }
+
+    @Test
+    void aViewAndAFunctionReadTheVersionOfTheirSession() {
+        it.replace("a=" + it.csv("x\n2\n"));
+        it.spark().sql("CREATE TEMP VIEW seen AS SELECT x FROM a");
+        it.spark().sql("CREATE TEMP FUNCTION newest() RETURN SELECT max(x) FROM a");
+        for (int version : List.of(1, 2)) {
+            it.spark().conf().set(VersionCatalog.VERSION, version);
+            for (String query : List.of("SELECT x FROM seen", "SELECT newest()")) {
+                try (var request = VersionScope.open(it.spark().sparkContext())) {
+                    assertEquals(List.of("[" + version + "]"), it.rows(query), query);
+                }
+            }
+        }
     }
 
     @Test

@@ -82,7 +82,8 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
     Optional<LoadVersion> version() {
         Optional<Long> settled = VersionScope.version(spark);
         if (settled.isEmpty()) {
-            return choose(SQLConf.get()).map(QueryVersionPins::cover);
+            // Within a view or a SQL function, SQLConf.get() has only the settings that Spark captured with it.
+            return choose(SparkSession.active().sessionState().conf()).map(QueryVersionPins::cover);
         }
         try (VersionPin pin = store.pin(settled.get())) {
             return Optional.of(pin.version());
