@@ -1,9 +1,14 @@
 package hypercube.spark.rings
 
+import org.apache.spark.sql.catalyst.analysis.{UnresolvedAttribute, UnresolvedFunction, UnresolvedStar}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.Inner
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, JoinHint, LogicalPlan, Project, SubqueryAlias, Union}
+
 /**
- * A search for rings, and the plain SQL that carries it out: one block of inner joins for each length.
+ * A search for rings, and the plain plan that carries it out: one block of inner joins for each length.
  *
- * Every field is a piece of SQL. The joins read a relation called [[RingSearch.Source]], as t1, t2, and so on.
+ * The plan is built from expressions and never from text, so that no argument can be taken for SQL.
  */
 private[rings] final case class RingSearch(
     src: String,
@@ -11,60 +16,74 @@ private[rings] final case class RingSearch(
     lengths: Range,
     timing: Option[RingSearch.Timing],
     money: Option[RingSearch.Money]) {
+  import RingSearch.Hop
 
-  def sql: String = lengths.map(ringsOf).mkString("\nUNION ALL\n")
+  /** @param transfers makes a new reference to the table, for one hop */
+  def plan(transfers: () => LogicalPlan): LogicalPlan = lengths.map(ringsOf(_, transfers)).reduce(Union(_, _))
 
-  private def ringsOf(length: Int): String = {
-    val hops = (1 to length).map("t" + _)
+  private def ringsOf(length: Int, transfers: () => LogicalPlan): LogicalPlan = {
+    val hops = (1 to length).map(number => Hop("t" + number))
     val conditions = closed(hops) ++ distinctAccounts(hops) ++ oneRotation(hops) ++
       timing.toSeq.flatMap(_.conditions(hops)) ++ money.toSeq.flatMap(_.conditions(hops))
-    s"""SELECT $length AS length,
-       |       array(${hops.map(hop => s"$hop.$src").mkString(", ")}) AS accounts,
-       |       array(${hops.map(hop => s"struct($hop.*)").mkString(", ")}) AS hops
-       |FROM ${hops.map(hop => s"${RingSearch.Source} $hop").mkString(", ")}
-       |WHERE ${conditions.mkString(" AND ")}""".stripMargin
+    val joined = hops
+      .map[LogicalPlan](hop => SubqueryAlias(hop.alias, transfers()))
+      .reduce(Join(_, _, Inner, None, JoinHint.NONE))
+    val columns = Seq(
+      Alias(Literal(length), "length")(),
+      Alias(CreateArray(hops.map(_(src))), "accounts")(),
+      Alias(CreateArray(hops.map(_.row)), "hops")())
+    Project(columns, Filter(conditions.reduce(And), joined))
   }
 
-  private def closed(hops: Seq[String]): Seq[String] =
-    hops.zip(hops.tail :+ hops.head).map { case (hop, next) => s"$next.$src = $hop.$dst" }
+  private def closed(hops: Seq[Hop]): Seq[Expression] =
+    hops.zip(hops.tail :+ hops.head).map { case (hop, next) => EqualTo(next(src), hop(dst)) }
 
   /** Neighbours are told apart within one row, which filters before the shuffle. */
-  private def distinctAccounts(hops: Seq[String]): Seq[String] = {
+  private def distinctAccounts(hops: Seq[Hop]): Seq[Expression] = {
     val apart = for (i <- hops.indices; j <- i + 2 until hops.size if j - i < hops.size - 1) yield (hops(i), hops(j))
-    hops.map(hop => s"$hop.$src <> $hop.$dst") ++ apart.map { case (one, other) => s"$one.$src <> $other.$src" }
+    hops.map(hop => Not(EqualTo(hop(src), hop(dst)))) ++
+      apart.map { case (one, other) => Not(EqualTo(one(src), other(src))) }
   }
 
   /**
    * Times that rise admit only one rotation, and so do amounts that fall somewhere. Among rotations that nothing else
    * tells apart, the one that starts at the least account stands for all.
    */
-  private def oneRotation(hops: Seq[String]): Seq[String] = {
-    val startsAtLeast = hops.tail.map(hop => s"${hops.head}.$src < $hop.$src")
+  private def oneRotation(hops: Seq[Hop]): Seq[Expression] = {
+    val startsAtLeast: Seq[Expression] = hops.tail.map(hop => LessThan(hops.head(src), hop(src)))
     if (timing.exists(_.ordered)) Nil
-    else money.fold(startsAtLeast)(money => Seq(s"(${money.fell(hops)} OR ${startsAtLeast.mkString(" AND ")})"))
+    else money.fold(startsAtLeast)(money => Seq(Or(money.fell(hops), startsAtLeast.reduce(And))))
   }
 }
 
 private[rings] object RingSearch {
-  val Source = "ring_hops"
+
+  /** One transfer of a ring, by its alias in the join. */
+  final case class Hop(alias: String) {
+    def apply(column: String): Expression = UnresolvedAttribute(Seq(alias, column))
+
+    def row: Expression = CreateStruct.create(Seq(UnresolvedStar(Some(Seq(alias)))))
+  }
 
   /** Hops follow each other in time, or lie within a window of each other, or both. */
-  final case class Timing(column: String, ordered: Boolean, window: Option[String]) {
-    def conditions(hops: Seq[String]): Seq[String] = {
-      val times = hops.map(hop => s"$hop.$column")
-      val order = if (ordered) times.zip(times.tail).map { case (time, next) => s"$next > $time" }
-      else Nil
-      val spans = if (ordered) Seq((times.head, times.last)) else for (a <- times; b <- times if a != b) yield (a, b)
-      order ++ window.toSeq.flatMap(window => spans.map { case (first, last) => s"$last <= $first + $window" })
+  final case class Timing(column: String, ordered: Boolean, window: Option[Literal]) {
+    def conditions(hops: Seq[Hop]): Seq[Expression] = {
+      val order =
+        if (ordered) hops.zip(hops.tail).map { case (hop, next) => GreaterThan(next(column), hop(column)) }
+        else Nil
+      val spans = if (ordered) Seq((hops.head, hops.last)) else for (a <- hops; b <- hops if a != b) yield (a, b)
+      order ++ (for (span <- window.toSeq; (first, last) <- spans)
+        yield LessThanOrEqual(last(column), Add(first(column), span)))
     }
   }
 
   /** Each hop passes on what the one before it brought, less at most the tolerated fraction. */
-  final case class Money(column: String, tolerance: String) {
-    def conditions(hops: Seq[String]): Seq[String] = hops.zip(hops.tail).map { case (hop, next) =>
-      s"$next.$column BETWEEN $hop.$column * (1 - $tolerance) AND $hop.$column"
+  final case class Money(column: String, tolerance: Literal) {
+    def conditions(hops: Seq[Hop]): Seq[Expression] = hops.zip(hops.tail).map { case (hop, next) =>
+      val least = Multiply(hop(column), Subtract(Literal(1), tolerance))
+      UnresolvedFunction("between", Seq(next(column), least, hop(column)), isDistinct = false)
     }
 
-    def fell(hops: Seq[String]): String = s"${hops.last}.$column < ${hops.head}.$column"
+    def fell(hops: Seq[Hop]): Expression = LessThan(hops.last(column), hops.head(column))
   }
 }

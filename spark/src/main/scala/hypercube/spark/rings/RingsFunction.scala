@@ -5,9 +5,8 @@ import java.math.BigDecimal
 import hypercube.spark.recognise.{Repeatability, SubplanCopy}
 import org.apache.spark.sql.AnalysisException
 import org.apache.spark.sql.catalyst.FunctionIdentifier
-import org.apache.spark.sql.catalyst.analysis.{caseInsensitiveResolution, UnresolvedRelation}
+import org.apache.spark.sql.catalyst.analysis.caseInsensitiveResolution
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.parser.CatalystSqlParser
 import org.apache.spark.sql.catalyst.plans.logical.{
   CTERelationDef,
   CTERelationRef,
@@ -18,7 +17,6 @@ import org.apache.spark.sql.catalyst.plans.logical.{
   WithCTE
 }
 import org.apache.spark.sql.catalyst.trees.TreePattern
-import org.apache.spark.sql.catalyst.util.quoteIdentifier
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.UTF8String
@@ -45,9 +43,8 @@ object RingsFunction {
     val inOrder = NamedParametersSupport.defaultRearrange(Signature, written, Name, caseInsensitiveResolution)
     val arguments = new Arguments((Required ++ Optional).zip(inOrder).toMap)
     val source = CTERelationDef(sameForEveryHop(arguments.table))
-    val joins = CatalystSqlParser.parsePlan(arguments.search.sql).transformUp { case _: UnresolvedRelation =>
-      CTERelationRef(source.id, _resolved = true, source.output, source.isStreaming)
-    }
+    val joins =
+      arguments.search.plan(() => CTERelationRef(source.id, _resolved = true, source.output, source.isStreaming))
     WithCTE(joins, Seq(source))
   }
 
@@ -79,7 +76,7 @@ object RingsFunction {
     }
 
     private def timing: Option[RingSearch.Timing] = {
-      val window = constant("window", "an interval or a number") { case span => span.sql }
+      val window = constant("window", "an interval or a number") { case span if isSpan(span.dataType) => span }
       val ordered = constant("ordered", "true or false") { case Literal(ordered: Boolean, _) => ordered }
       val time = column("time", "timestamps, dates or numbers")(isTime)
       if (time.isEmpty && (window.nonEmpty || ordered.contains(true))) refuse("time", "name the column of times")
@@ -98,14 +95,14 @@ object RingsFunction {
       }
     }
 
-    /** The column that the argument names, quoted. Text is no time or amount, since it would be compared as text. */
+    /** The column that the argument names. Text is no time or amount, since it would be compared as text. */
     private def column(parameter: String, wanted: String)(fits: DataType => Boolean): Option[String] =
       constant(parameter, "a column's name in quotes") { case Literal(name: UTF8String, _) => name.toString }.map {
         name =>
           val found = table.output.find(_.name.equalsIgnoreCase(name)).getOrElse {
             refuse(parameter, s"there is no column '$name' among ${table.output.map(_.name).mkString(", ")}")
           }
-          if (fits(found.dataType)) quoteIdentifier(name)
+          if (fits(found.dataType)) name
           else
             refuse(
               parameter,
@@ -126,10 +123,20 @@ object RingsFunction {
     case _ => false
   }
 
+  /** Spark reads text that is added to a time as an interval. */
+  private def isSpan(dataType: DataType): Boolean = dataType match {
+    case _: DayTimeIntervalType | _: YearMonthIntervalType | CalendarIntervalType => true
+    case _: NumericType | _: StringType => true
+    case _ => false
+  }
+
   private def isFraction(number: String): Boolean = number.toDouble >= 0 && number.toDouble <= 1
 
   /** As a decimal, so that a Python client's 0.05 finds the same rings as SQL's. */
-  private def exact(number: String): String = new BigDecimal(number).stripTrailingZeros.toPlainString
+  private def exact(number: String): Literal = {
+    val fraction = new BigDecimal(number).stripTrailingZeros
+    if (fraction.scale > 0) Literal(fraction) else Literal(fraction.intValue)
+  }
 
   private def refuse(parameter: String, advice: String): Nothing =
     throw new AnalysisException(s"[BAD_ARGUMENT] $Name cannot use its argument `$parameter`: $advice.", line = None) {}

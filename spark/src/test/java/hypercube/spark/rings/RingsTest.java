@@ -111,6 +111,12 @@ class RingsTest {
     }
 
     @Test
+    void aColumnsNameIsNeverReadAsSql() {
+        var sql = "SELECT * FROM rings(TABLE(VALUES (1, 2), (2, 1) t(`a``\n |b`, `'--`)), :src, :dst, 2)";
+        assertEquals(1, spark.sql(sql, Map.of("src", "a`\n |b", "dst", "'--")).count());
+    }
+
+    @Test
     void takesAClientsParameters() {
         var sql =
                 "SELECT * FROM rings(TABLE(SELECT * FROM paid), 'from', 'pay ee', :k, amount => 'amount', tolerance => %s)";
@@ -128,6 +134,7 @@ class RingsTest {
             TABLE(paid), 'from', 'pay ee', 3, 1000                              | from 2 to 16
             TABLE(paid), 'from', 'pay ee', 5, 4                                 | below min_length
             TABLE(paid), 'from', 'pay ee', window => INTERVAL 1 DAY             | name the column of times
+            TABLE(paid), 'from', 'pay ee', time => 'day', window => struct(1)   | give an interval or a number
             TABLE(paid), 'from', 'pay ee', tolerance => 0.1                     | name the column that the tolerance
             TABLE(paid), 'from', 'pay ee', amount => 'amount', tolerance => 5   | a fraction from 0 to 1
             TABLE(paid), 'from', 'pay ee', time => 'from'                       | holds STRING, not timestamps, dates or numbers
