@@ -18,20 +18,20 @@ import hypercube.spark.recognise.scans.OpenedPlan
 import hypercube.spark.rules.RecogniseMultiJoins
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.catalyst.expressions.Attribute
-import org.apache.spark.sql.catalyst.plans.logical.{Command, Join, LogicalPlan, UnionLoop}
+import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, UnionLoop}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.command.{ExecutedCommandExec, ExplainCommand, LeafRunnableCommand}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.{classic, Row, SparkSession}
 
-/** Spark's EXPLAIN, with the estimate before it. */
+/** Spark's EXPLAIN, with a query's estimate before it. Any other statement is left to Spark alone. */
 private final case class ExplainCube(explain: ExplainCommand) extends LeafRunnableCommand {
   override def output: Seq[Attribute] = explain.output
 
   override def run(session: SparkSession): Seq[Row] = QueryStatsRegistry.aside(session) {
     val spark = explain.run(session)
-    val planned = !spark.head.getString(0).startsWith("Error occurred") && !explain.logicalPlan.isInstanceOf[Command]
+    val planned = !spark.head.getString(0).startsWith("Error occurred") && StatementKind.isQuery(explain.logicalPlan)
     val engine = session.asInstanceOf[classic.SparkSession]
     Option
       .when(planned)(ExplainCube.estimate(engine, engine.sessionState.executePlan(explain.logicalPlan).optimizedPlan))

@@ -2,7 +2,11 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -10,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +40,22 @@ class ExplainTest {
         assertEquals(List.of(), explained.leftOut());
         assertEquals(run.rows(), explained.rows());
         assertEquals(run.fallbacks().size(), explained.fallbacks().size());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT 1 AS a",
+                "WITH one AS (SELECT 1 AS a) INSERT OVERWRITE DIRECTORY '%s' USING parquet FROM one"
+            })
+    void aStatementThatWritesIsNotCarriedOut(String statement, @TempDir Path folder) throws IOException {
+        Path kept = Files.createFile(folder.resolve("kept"));
+
+        String plan =
+                spark.sql("EXPLAIN " + statement.formatted(folder)).first().getString(0);
+
+        assertTrue(plan.startsWith("== Physical Plan =="), plan);
+        assertTrue(Files.exists(kept));
     }
 
     /** Spark gives each of these blocks a stage of its own, and the subquery's comes first. */
