@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -15,10 +16,13 @@ import org.junit.jupiter.api.io.TempDir;
 class NightExplainTest {
     private static final String PATHS = "SELECT a.src, b.dst FROM edges a JOIN edges b ON b.src = a.dst";
 
+    @TempDir
+    Path folder;
+
     private Terminal terminal;
 
     @BeforeEach
-    void load(@TempDir Path folder) throws Exception {
+    void load() throws Exception {
         terminal = new Terminal(folder);
         terminal.write("edges.csv", "src,dst\n1,2\n2,3\n3,1\n");
         terminal.json("load", "edges=edges.csv");
@@ -46,10 +50,13 @@ class NightExplainTest {
     @Test
     void aBadQueryIsNamedAndTheOthersArePlanned() throws Exception {
         terminal.write("batch/cyd/typo.sql", "SELECT * FROM edgs");
+        terminal.write("secret", "classified");
+        Files.createSymbolicLink(folder.resolve("batch/cyd/link.sql"), folder.resolve("secret"));
         String text = terminal.run("night", "batch", "--explain", "--no-reduce", "--deadline", "06:00")
                 .with(2)
                 .out();
-        assertTrue(text.startsWith("cyd/typo cannot run:"), text);
+        assertTrue(text.startsWith("cyd/link cannot run:") && text.contains("\ncyd/typo cannot run:"), text);
+        assertFalse(text.contains("classified"), text);
         assertTrue(text.contains("No layout: reduction is turned off."), text);
         assertTrue(text.contains("bob/paths: an estimated") && text.contains("the deadline"), text);
     }

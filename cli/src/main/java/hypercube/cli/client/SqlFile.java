@@ -3,9 +3,13 @@ package hypercube.cli.client;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.apache.commons.io.function.IOSupplier;
 
 /** A query kept in a file. */
 public final class SqlFile {
@@ -14,8 +18,13 @@ public final class SqlFile {
     private SqlFile() {}
 
     public static String read(Path file) {
-        try {
-            return Files.readString(file).replaceFirst(BYTE_ORDER_MARK, "");
+        return read(file, () -> Files.newInputStream(file));
+    }
+
+    public static String read(Path file, IOSupplier<InputStream> open) {
+        try (var in = open.get()) {
+            var text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(in.readAllBytes()));
+            return text.toString().replaceFirst(BYTE_ORDER_MARK, "");
         } catch (CharacterCodingException notText) {
             throw new CodedException(ErrorCode.CORRUPT_FILE, file + " is not text in UTF-8.");
         } catch (IOException unreadable) {

@@ -5,11 +5,13 @@ import hypercube.cli.client.FailoverSession;
 import hypercube.cli.client.ProgressWatcher;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
+import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.Row;
@@ -18,8 +20,16 @@ import org.apache.spark.sql.Row;
 public record BatchExplanation(ObjectNode fields, String text) {
     public static BatchExplanation of(
             List<BatchQuery> batch, BatchOptions terms, FailoverSession gateways, ProgressWatcher watcher) {
-        String queries = Json.write(
-                batch.stream().map(BatchQuery::read).collect(Collectors.toMap(PendingQuery::name, PendingQuery::sql)));
+        var texts = new TreeMap<String, String>();
+        var unreadable = new TreeMap<String, CodedFailure>();
+        for (BatchQuery query : batch) {
+            try {
+                texts.put(query.name(), query.read().sql());
+            } catch (CodedException refusal) {
+                unreadable.put(query.name(), CodedFailure.of(refusal));
+            }
+        }
+        String queries = Json.write(texts);
         gateways.set("spark.hypercube.share", terms.share());
         Row answer = gateways.withFailover(gateway -> {
             String id = UUID.randomUUID().toString();
@@ -31,7 +41,11 @@ public record BatchExplanation(ObjectNode fields, String text) {
         var now = Instant.now();
         Optional<Instant> deadline = terms.deadlineAfter(now);
         fields.put("deadline_epoch_millis", deadline.map(Instant::toEpochMilli).orElse(null));
-        String text = answer.getAs("text");
+        unreadable.forEach((name, why) -> fields.withObjectProperty("mistakes").set(name, Json.tree(why)));
+        String text = unreadable.entrySet().stream()
+                .map(query -> "%s cannot run: %s\n\n"
+                        .formatted(query.getKey(), query.getValue().message()))
+                .collect(Collectors.joining("", "", answer.getAs("text")));
         if (fields.hasNonNull("forecast_seconds")) {
             var finish = now.plusMillis(
                     Math.round(1e3 * fields.get("forecast_seconds").asDouble()));

@@ -15,7 +15,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class BatchLogTest {
-    private static final List<BatchQuery> BATCH = List.of(new BatchQuery("ada/ring", Path.of("ada/ring.sql")));
+    private static final List<BatchQuery> BATCH =
+            List.of(new BatchQuery("ada/ring", Path.of("ada/ring.sql"), new BatchFolder(Path.of(""), List.of())));
 
     private final Instant start = Instant.now();
     private final BatchLog logbook = new BatchLog(7, BatchOptions.usualFor(7), start, BATCH, Optional.empty());

@@ -1,0 +1,87 @@
+package hypercube.cli.night;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import hypercube.store.error.CodedException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which links a night follows. Its folder and ann's are links themselves, and bob's is not. */
+class BatchQueryTest {
+    @TempDir
+    Path root;
+
+    @BeforeEach
+    void writeBatch() throws IOException {
+        write("home/ann/own.sql", "SELECT 'ann'");
+        write("home/ann/notes.txt", "secret");
+        write("real/bob/deep/own.sql", "SELECT 'bob'");
+        write("secrets/token", "secret");
+        write("secrets/secret.sql", "secret");
+        link("night", "real");
+        link("real/ann", "home/ann");
+    }
+
+    @Test
+    void aLinkToAQueryOfTheNightIsFollowed() throws IOException {
+        link("home/ann/same.sql", "night/bob/deep/own.sql");
+        link("real/bob/same.sql", "home/ann/own.sql");
+        assertEquals(List.of("SELECT 'ann'", "SELECT 'bob'", "SELECT 'bob'", "SELECT 'ann'"), texts());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "home/ann/link.sql, secrets/token",
+        "home/ann/link.sql, secrets/secret.sql",
+        "home/ann/link.sql, home/ann/notes.txt",
+        "home/ann/link.sql, nothing.sql",
+        "home/ann/link, secrets",
+        "home/ann/link, home/ann",
+        "real/a.sql, secrets/token"
+    })
+    void anyOtherLinkFailsAloneAndQuotesNothing(String link, String target) throws IOException {
+        link(link, target);
+        assertEquals(List.of("refused", "SELECT 'ann'", "SELECT 'bob'"), texts());
+    }
+
+    @Test
+    void aFolderThatBecomesALinkAfterTheListingIsNotFollowed() throws IOException {
+        var batch = BatchQuery.allIn(root.resolve("night"));
+        write("secrets/own.sql", "secret");
+        Files.move(root.resolve("real/bob/deep"), root.resolve("moved"));
+        link("real/bob/deep", "secrets");
+        assertEquals("refused", textOf(batch.get(1)));
+    }
+
+    private List<String> texts() throws IOException {
+        return BatchQuery.allIn(root.resolve("night")).stream()
+                .map(BatchQueryTest::textOf)
+                .toList();
+    }
+
+    private static String textOf(BatchQuery query) {
+        try {
+            return query.read().sql();
+        } catch (CodedException refusal) {
+            assertFalse(refusal.getMessage().contains("secret"), refusal.getMessage());
+            return "refused";
+        }
+    }
+
+    private void write(String file, String text) throws IOException {
+        Files.createDirectories(root.resolve(file).getParent());
+        Files.writeString(root.resolve(file), text);
+    }
+
+    private void link(String link, String target) throws IOException {
+        Files.createSymbolicLink(root.resolve(link), root.resolve(target));
+    }
+}
