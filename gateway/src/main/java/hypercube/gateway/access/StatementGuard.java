@@ -9,8 +9,6 @@ import org.apache.spark.sql.execution.command.CreateSQLFunctionCommand;
 import org.apache.spark.sql.execution.command.CreateViewCommand;
 import org.apache.spark.sql.execution.command.ResetCommand;
 import org.apache.spark.sql.execution.command.SetCommand;
-import scala.Product;
-import scala.collection.Iterator;
 
 /**
  * The SQL that an analyst may send. It looks at what the parser made, before anything is resolved or run, and refuses
@@ -34,17 +32,8 @@ public final class StatementGuard {
 
     private StatementGuard() {}
 
-    /** Looks through every field, since subqueries and a command's query are not among a plan's children. */
     public static void check(User user, Object parsed) {
-        if (parsed instanceof LogicalPlan plan) {
-            checkOperator(user, plan);
-        }
-        Iterator<?> parts = parsed instanceof scala.collection.Iterable<?> items
-                ? items.iterator()
-                : parsed instanceof Product product ? product.productIterator() : null;
-        while (parts != null && parts.hasNext()) {
-            check(user, parts.next());
-        }
+        ParsedPlanWalker.forEachOperator(parsed, plan -> checkOperator(user, plan));
     }
 
     private static void checkOperator(User user, LogicalPlan plan) {

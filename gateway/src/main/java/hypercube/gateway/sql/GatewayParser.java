@@ -24,7 +24,7 @@ import scala.collection.immutable.List$;
 import scala.collection.immutable.Map;
 import scala.collection.immutable.Seq;
 
-/** Spark's own parser, with an analyst's SQL checked on its way out, and {@code EXPLAIN ANALYZE} as a call. */
+/** Spark's own parser, with what it makes checked on its way out, and {@code EXPLAIN ANALYZE} as a call. */
 record GatewayParser(SparkSession session, ParserInterface spark) implements ParserInterface {
     private static final Pattern EXPLAIN_ANALYZE = Pattern.compile("(?i)\\s*+EXPLAIN\\s++ANALYZE\\s");
     private static final Pattern CALL = Pattern.compile("(?i)\\s*+CALL\\s");
@@ -32,7 +32,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
     @Override
     public LogicalPlan parsePlan(String sql) throws ParseException {
         Matcher explain = EXPLAIN_ANALYZE.matcher(sql);
-        return explain.lookingAt() ? explainAnalyze(sql.substring(explain.end())) : checked(spark.parsePlan(sql));
+        return explain.lookingAt() ? explainAnalyze(sql.substring(explain.end())) : statement(spark.parsePlan(sql));
     }
 
     /** Spark would print a call's arguments into its text, queries and files' bytes among them, and parse it again. */
@@ -46,7 +46,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
                 return NameParameterizedQuery$.MODULE$.apply(parsePlan(sql), named.params());
             }
         }
-        return checked(spark.parsePlanWithParameters(sql, context));
+        return statement(spark.parsePlanWithParameters(sql, context));
     }
 
     @Override
@@ -92,8 +92,13 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
 
     private LogicalPlan explainAnalyze(String query) throws ParseException {
         return NameParameterizedQuery$.MODULE$.apply(
-                spark.parsePlan("CALL explain_analyze(:sql)"),
+                parsePlan("CALL explain_analyze(:sql)"),
                 new Map.Map1<String, Expression>("sql", Literal.create(query, DataTypes.StringType)));
+    }
+
+    private LogicalPlan statement(LogicalPlan parsed) {
+        PlanningGuard.checkStatement(checked(parsed));
+        return parsed;
     }
 
     private <T> T checked(T parsed) {
