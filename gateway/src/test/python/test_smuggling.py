@@ -132,3 +132,42 @@ def test_the_same_functions_work_when_used_plainly(ann):
     later = F.timestamp_add("day", F.lit(2), F.expr(MOMENT))
     assert compute(ann, F.timestamp_diff("HOUR", F.expr(MOMENT), later))[0][0] == 48
     assert compute(ann, parse("a INT", mode="FAILFAST"))[0][0].a is None
+
+
+def touching(file):
+    return f"SELECT TRANSFORM (1) USING 'touch {file}' AS (x) FROM range(1)"
+
+
+def test_the_window_of_rings_is_not_read_as_sql(ann, tmp_path):
+    field = f"a', 1).a + (SELECT count(*) FROM ({touching(tmp_path / 'ran')})) --"
+    hops = "TABLE(VALUES (1, 2, 1), (2, 1, 2) t(s, d, t))"
+    rings = f"SELECT * FROM rings({hops}, 's', 'd', 2, time => 't', window => named_struct(:field, 1))"
+    with pytest.raises(Exception, match="BAD_ARGUMENT"):
+        ann.sql(rings, {"field": field}).collect()
+    assert not (tmp_path / "ran").exists()
+
+
+def test_a_plan_that_no_parser_has_checked_runs_no_command_and_reads_no_path(gateway, admin, ann, tmp_path):
+    """A view of a DataFrame is kept as a plan, so it stands here for any way round the analyst's parser."""
+    admin.sql(touching(tmp_path / "ran")).createOrReplaceGlobalTempView("command")
+    admin.read.text(str(gateway.folder / "admin")).createOrReplaceGlobalTempView("secret")
+    for query in ("FROM global_temp.command", "SELECT (SELECT max(value) FROM global_temp.secret)"):
+        with pytest.raises(Exception, match=r"\[FORBIDDEN]"):
+            ann.sql(query).collect()
+        with pytest.raises(Exception, match=r"\[FORBIDDEN]"):
+            admin.sql("CALL run(:sql, analyst => 'ann')", {"sql": query})
+    assert not (tmp_path / "ran").exists()
+    admin.table("global_temp.command").collect()
+    assert (tmp_path / "ran").exists()
+
+
+@pytest.mark.parametrize("query", [touching("{ran}"), "SELECT * FROM edges WITH ('path' = '/etc')"])
+def test_a_nights_query_has_an_analysts_rights_whoever_sends_it(gateway, admin, tmp_path, query):
+    sql = query.format(ran=tmp_path / "ran")
+    for call in ("CALL check(:sql, expect => true)", "CALL run(:sql, analyst => 'ann')"):
+        with pytest.raises(Exception, match=r"\[FORBIDDEN]"):
+            admin.sql(call, {"sql": sql})
+    plan = admin.sql("CALL explain_batch(:queries)", {"queries": json.dumps({"ann/x": sql})}).first().plan
+    assert json.loads(plan)["mistakes"]["ann/x"]["code"] == "FORBIDDEN"
+    assert not (tmp_path / "ran").exists()
+    admin.sql("CALL run(:sql)", {"sql": sql})

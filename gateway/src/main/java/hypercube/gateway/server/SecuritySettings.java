@@ -1,6 +1,7 @@
 package hypercube.gateway.server;
 
 import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.access.AnalysedPlanGuard;
 import hypercube.gateway.access.FunctionGuard;
 import hypercube.gateway.access.TypeGuard;
 import hypercube.gateway.query.ServerContext;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.UUID;
 import org.apache.spark.SparkConf;
 import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.SparkSession;
 import org.sparkproject.connect.grpc.util.CertificateUtils;
 import scala.runtime.BoxedUnit;
@@ -63,8 +65,24 @@ final class SecuritySettings {
         var guard = new TypeGuard(SecuritySettings::refusal);
         extensions.injectCheckRule(session -> plan -> {
             guard.check(plan);
+            checkAnalystsPlan((SparkSession) session, plan);
             return BoxedUnit.UNIT;
         });
+    }
+
+    /** A session that names no caller is the gateway's own, such as the one in which a load reads its files. */
+    private static void checkAnalystsPlan(SparkSession session, LogicalPlan analysed) {
+        ServerContext serverContext = ServerContext.current();
+        String caller = session.conf().get(ServerContext.CALLER, "");
+        try {
+            serverContext
+                    .users()
+                    .flatMap(users -> users.named(caller))
+                    .filter(user -> !user.mayDoAnything())
+                    .ifPresent(analyst -> new AnalysedPlanGuard(analyst, serverContext.pathGuard()).check(analysed));
+        } catch (CodedException refusal) {
+            throw serverContext.audit().refused(caller, "sql", refusal);
+        }
     }
 
     private static CodedException refusal(String what) {

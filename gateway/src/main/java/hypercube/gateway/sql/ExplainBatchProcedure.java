@@ -70,8 +70,7 @@ final class ExplainBatchProcedure {
 
     private ProcedureResult explain(Map<String, String> texts) throws InterruptedException {
         // Only this thread reads the pinned version, so it analyses them all.
-        texts.forEach((name, sql) ->
-                attempt(name, () -> queries.put(name, QueryAnalyzer.analyse(call.session(), sql))));
+        texts.forEach((name, sql) -> attempt(name, () -> queries.put(name, QueryAnalyzer.analyseForBatch(call, sql))));
         run.admit();
         optimiseAll();
         run.query().failIfStopped();

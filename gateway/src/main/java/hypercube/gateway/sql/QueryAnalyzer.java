@@ -1,6 +1,10 @@
 package hypercube.gateway.sql;
 
 import hypercube.gateway.CodedFailure;
+import hypercube.gateway.access.AnalysedPlanGuard;
+import hypercube.gateway.access.StatementGuard;
+import hypercube.gateway.access.User;
+import hypercube.gateway.access.UserRole;
 import hypercube.gateway.internals.SparkInternals;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -9,15 +13,8 @@ import java.util.stream.Collectors;
 import org.apache.commons.text.similarity.LevenshteinDistance;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.catalyst.analysis.PlanWithUnresolvedIdentifier;
-import org.apache.spark.sql.catalyst.analysis.UnresolvedExecuteImmediate;
 import org.apache.spark.sql.catalyst.parser.ParseException;
-import org.apache.spark.sql.catalyst.plans.logical.Command;
-import org.apache.spark.sql.catalyst.plans.logical.CompoundBody;
-import org.apache.spark.sql.catalyst.plans.logical.ExecutableDuringAnalysis;
-import org.apache.spark.sql.catalyst.plans.logical.InsertIntoDir;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
-import org.apache.spark.sql.catalyst.plans.logical.ParsedStatement;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
 
@@ -25,14 +22,40 @@ import org.apache.spark.sql.classic.SparkSession;
 final class QueryAnalyzer {
     private static final int NEAR_NAMES = 3;
 
+    /** No user can have this name, so no results are theirs to read. */
+    private static final User BATCH_AUTHOR = new User("The author of a night's query", UserRole.ANALYST, 0, 0);
+
     private QueryAnalyzer() {}
 
     static Dataset<Row> analyse(SparkSession session, String sql) {
-        LogicalPlan parsed = parse(session, sql);
-        if (parsed.exists(QueryAnalyzer::acts)) {
-            throw new CodedException(
-                    ErrorCode.BAD_SQL, "This needs one query, such as a SELECT, but was given a command.");
+        return analyse(session, parse(session, sql));
+    }
+
+    /** A night's files are written by analysts, so on a secure gateway they get none of an operator's rights. */
+    static Dataset<Row> analyseForBatch(ProcedureCall call, String sql) {
+        if (call.serverContext().users().isEmpty() || !call.user().mayDoAnything()) {
+            return analyse(call.session(), sql);
         }
+        LogicalPlan parsed = parse(call.session(), sql);
+        audited(call, () -> StatementGuard.check(BATCH_AUTHOR, parsed));
+        Dataset<Row> query = analyse(call.session(), parsed);
+        var guard = new AnalysedPlanGuard(BATCH_AUTHOR, call.serverContext().pathGuard());
+        audited(call, () -> guard.check(query.queryExecution().analyzed()));
+        return query;
+    }
+
+    private static void audited(ProcedureCall call, Runnable check) {
+        try {
+            check.run();
+        } catch (CodedException refusal) {
+            throw call.serverContext()
+                    .audit()
+                    .refused(call.user().name(), call.procedure().name(), refusal);
+        }
+    }
+
+    private static Dataset<Row> analyse(SparkSession session, LogicalPlan parsed) {
+        PlanningGuard.requireQuery(parsed);
         try {
             return SparkInternals.analyse(session, parsed);
         } catch (Exception failed) {
@@ -79,16 +102,5 @@ final class QueryAnalyzer {
                 ? "; line %s pos %s"
                         .formatted(mistake.line().get(), mistake.startPosition().get())
                 : "";
-    }
-
-    private static boolean acts(LogicalPlan plan) {
-        return plan instanceof Command
-                || plan instanceof ParsedStatement
-                || plan instanceof InsertIntoDir
-                || plan instanceof CompoundBody
-                || plan instanceof ExecutableDuringAnalysis
-                || plan instanceof UnresolvedExecuteImmediate
-                || plan instanceof PlanWithUnresolvedIdentifier late
-                        && late.children().nonEmpty();
     }
 }

@@ -79,14 +79,21 @@ final class QueryProcedures {
         return call -> call.tracked(
                 call.text("sql"),
                 run -> run.onOneVersion(() -> {
-                    Dataset<Row> query = QueryAnalyzer.analyse(call.session(), call.text("sql"));
+                    Dataset<Row> query = analyse(call);
                     run.query().note("columns", List.of(query.columns()));
                     return body.answer(call, run, query);
                 }));
     }
 
+    /** A night announces each of its queries with {@code expect}, and runs it for an {@code analyst}. */
+    private static Dataset<Row> analyse(ProcedureCall call) {
+        return call.flag("expect") || call.find("analyst", String.class).isPresent()
+                ? QueryAnalyzer.analyseForBatch(call, call.text("sql"))
+                : QueryAnalyzer.analyse(call.session(), call.text("sql"));
+    }
+
     private static ProcedureResult check(ProcedureCall call) throws Exception {
-        Dataset<Row> query = QueryAnalyzer.analyse(call.session(), call.text("sql"));
+        Dataset<Row> query = analyse(call);
         if (call.flag("expect")) {
             call.serverContext().workers().expect();
             QueryLifecycle.onlyPlanning(call.session().sparkContext(), () -> Hypercube.expect(query));

@@ -35,10 +35,12 @@ import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.PartitioningAwareFileIndex;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.types.TimestampType;
 import org.apache.spark.unsafe.types.UTF8String;
+import org.apache.spark.unsafe.types.VariantVal;
 
 /**
  * Tells a client what its session holds, so that it can make the same at another gateway. Repeating the statements
@@ -173,6 +175,8 @@ final class SessionProcedures {
             sql = "NULL";
         } else if (value instanceof UTF8String text) {
             sql = "X'" + HexFormat.of().formatHex(text.getBytes()) + "'";
+        } else if (value instanceof VariantVal variant) {
+            sql = "parse_json(%s)".formatted(constant(UTF8String.fromString(variant.toString()), DataTypes.StringType));
         } else if (type instanceof TimestampType) {
             sql = "timestamp_micros(" + value + ")";
         } else if (type instanceof ArrayType array) {

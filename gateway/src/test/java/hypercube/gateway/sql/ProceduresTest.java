@@ -152,6 +152,54 @@ class ProceduresTest {
         assertTrue(text.contains("Result: 24 rows of version 2"), text);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "EXPLAIN CALL save('%s', '')",
+                "EXPLAIN EXTENDED EXPLAIN CALL save('%s', '')",
+                "EXPLAIN EXECUTE IMMEDIATE \"CALL save('%s', '')\"",
+                "EXECUTE IMMEDIATE \"EXPLAIN CALL save('%s', '')\"",
+                "BEGIN IF true THEN EXPLAIN EXECUTE IMMEDIATE \"CALL save('%s', '')\"; END IF; END",
+                "EXPLAIN INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT 1 AS a",
+                "EXPLAIN ANALYZE CALL save('%s', '')",
+                "DESCRIBE QUERY CALL save('%s', '')",
+                "CALL check(\"CALL save('%s', '')\")",
+                "CALL explain(\"EXPLAIN CALL save('%s', '')\")"
+            })
+    void whatOnlyPlansRefusesACommand(String statement, @TempDir Path folder) {
+        Path written = folder.resolve("written");
+        assertEquals(
+                ErrorCode.BAD_SQL,
+                failure(statement.formatted(written), Map.of()).code());
+        assertFalse(Files.exists(written));
+    }
+
+    @Test
+    void aComputedNameDoesNotPassACommandOffAsAQuery() {
+        session.sql("CREATE TEMPORARY FUNCTION kept() RETURN 1");
+        var drop = Map.of("sql", "DROP TEMPORARY FUNCTION IDENTIFIER('ke' || 'pt')");
+        assertEquals(ErrorCode.BAD_SQL, failure("CALL check(:sql)", drop).code());
+        assertEquals(1, session.sql("SELECT kept()").first().getInt(0));
+        assertEquals(
+                "src BIGINT,dst BIGINT",
+                row("CALL check(:sql)", "sql", "TABLE IDENTIFIER('ed' || 'ges')")
+                        .getString(0));
+    }
+
+    @Test
+    void aVariablesValueIsNeverRestoredAsSql() {
+        SparkSession first = session.newSession();
+        SparkSession second = session.newSession();
+        String text = "' || upper('x') || '";
+        first.sql("DECLARE held VARIANT");
+        first.sql("SET VAR held = CAST(:text AS VARIANT)", Map.of("text", text));
+        Row state = first.sql("CALL session_state()")
+                .where("item = 'variable held'")
+                .first();
+        state.<String>getList(2).forEach(second::sql);
+        assertEquals(text, second.sql("SELECT CAST(held AS STRING)").first().getString(0));
+    }
+
     @Test
     @Tag("slow")
     void aLargeResultIsFetchedInOrder() throws IOException {
