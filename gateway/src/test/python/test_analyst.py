@@ -51,7 +51,7 @@ def test_announcing_a_query_does_not_count_as_running_it(gateway, add_user):
     for reduce in ["false", "true"]:
         planner.conf.set("spark.hypercube.reduce", reduce)
         planner.sql("CALL check(:sql, expect => true)", {"sql": TRIANGLES})
-    assert [line for line in gateway.audit() if line["user"] == "planner"] == []
+    assert [line for line in gateway.audit() if line["user"] == "planner" and line["status"] != "received"] == []
 
 
 def test_work_outside_the_cube_shows_progress(ann):

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 
@@ -30,17 +31,22 @@ public final class UserRegistry {
     private static final User ADMIN = User.operator("admin");
     private static final Duration TRUSTED = Duration.ofMinutes(1);
     private static final int MAX_FILE_BYTES = 4096;
+    private static final int SECRET_BYTES = 24;
+    private static final Pattern SECRET = Pattern.compile("(?<=\\.)[0-9a-f]{" + 2 * SECRET_BYTES + "}");
+    private static final String HIDDEN = "[token]";
 
     private record StoredUser(User user, String tokenHash) {}
 
     private record Copy(Map<String, StoredUser> byName, Map<String, Long> modifiedMillis, long readNanos) {}
 
     private final Path folder;
+    private final String adminToken;
     private final String adminHash;
     private volatile Copy copy = new Copy(Map.of(), Map.of(), System.nanoTime() - TRUSTED.toNanos());
 
     public UserRegistry(Path folder, String adminToken) {
         this.folder = folder;
+        this.adminToken = adminToken;
         this.adminHash = hash(adminToken);
     }
 
@@ -61,6 +67,11 @@ public final class UserRegistry {
         return entry.user();
     }
 
+    /** The text without the token of {@code admin}, or anything that looks like another user's. */
+    public String withoutTokens(String text) {
+        return SECRET.matcher(text.replace(adminToken, HIDDEN)).replaceAll(HIDDEN);
+    }
+
     public Optional<User> named(String name) {
         return name.equals(ADMIN.name())
                 ? Optional.of(ADMIN)
@@ -76,7 +87,7 @@ public final class UserRegistry {
 
     /** Returns the user's new token, which is kept nowhere. Any earlier one stops working. */
     public synchronized String add(User user) throws IOException {
-        var secret = new byte[24];
+        var secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);
         String token = user.name() + "." + HexFormat.of().formatHex(secret);
         write(new StoredUser(user, hash(token)));

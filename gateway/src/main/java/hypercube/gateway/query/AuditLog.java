@@ -14,24 +14,35 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.slf4j.LoggerFactory;
+import org.sparkproject.connect.protobuf.Message;
 
 /**
- * Who ran what on which version, as a line of JSON when it starts and another when it ends. A query whose start
- * cannot be logged does not run here, and its client is sent to another gateway.
+ * Who ran what on which version, as a line of JSON when the request arrives, one when a query starts, and one when it
+ * ends. A query whose start cannot be logged does not run here, and its client is sent to another gateway.
  */
 public final class AuditLog {
     private final String gateway;
+    private final UnaryOperator<String> withoutTokens;
     private final Writer out;
 
-    AuditLog(String gateway, Optional<Path> file) throws IOException {
+    /** @param withoutTokens takes out any token that a user has put into a request */
+    AuditLog(String gateway, Optional<Path> file, UnaryOperator<String> withoutTokens) throws IOException {
         this.gateway = gateway;
+        this.withoutTokens = withoutTokens;
         if (file.isPresent()) {
             Files.createDirectories(file.get().toAbsolutePath().getParent());
             out = Files.newBufferedWriter(file.get(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         } else {
             out = Writer.nullWriter();
         }
+    }
+
+    /** Logs a request before Spark sees it, since analysis alone can crash a gateway, or define a later query's view. */
+    public void received(String user, Message request) {
+        RequestText.of(request, withoutTokens)
+                .ifPresent(text -> writeIfPossible(user, "request", "received", Map.of("text", text)));
     }
 
     /** Logs an act that is no query, such as revoking a token. */
@@ -93,7 +104,8 @@ public final class AuditLog {
         line.put("user", user);
         line.put("action", action);
         line.put("status", status);
-        line.putAll(details);
+        details.forEach(
+                (key, value) -> line.put(key, value instanceof String text ? withoutTokens.apply(text) : value));
         try {
             out.append(Json.write(line)).append('\n').flush();
         } catch (IOException e) {

@@ -66,7 +66,8 @@ public final class ServerContext {
         admission = new Admission(GatewaySetting.QUERIES.count(conf), GatewaySetting.ANALYST_WAITING.count(conf));
         audit = new AuditLog(
                 GatewaySetting.NAME.text(conf),
-                GatewaySetting.AUDIT_FILE.find(conf).map(LocationParser::local));
+                GatewaySetting.AUDIT_FILE.find(conf).map(LocationParser::local),
+                text -> users.map(known -> known.withoutTokens(text)).orElse(text));
     }
 
     /** @param users none if every client is trusted as an operator */

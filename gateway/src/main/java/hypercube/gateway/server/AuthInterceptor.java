@@ -6,15 +6,17 @@ import hypercube.gateway.access.RequestGuard;
 import hypercube.gateway.access.User;
 import hypercube.gateway.internals.ConnectSession;
 import hypercube.gateway.query.ServerContext;
+import hypercube.gateway.sql.PlanningGuard;
 import hypercube.store.catalog.VersionScope;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.apache.spark.SparkContext;
+import org.apache.spark.connect.proto.AnalyzePlanRequest;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
-import org.apache.spark.connect.proto.FetchErrorDetailsRequest;
 import org.apache.spark.connect.proto.ReattachExecuteRequest;
 import org.apache.spark.connect.proto.ReleaseSessionRequest;
 import org.apache.spark.connect.proto.UserContext;
@@ -44,47 +46,58 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
-        Optional<User> user;
-        try {
-            String token = Objects.requireNonNullElse(headers.get(AUTHORIZATION), "");
-            user = serverContext.users().map(users -> users.authenticate(token.replaceFirst("^Bearer ", "")));
-        } catch (CodedException refusal) {
-            if (BAD_TOKENS_LOGGED_PER_SECOND.tryAcquire()) {
-                audit(call, addressOf(call), refusal);
-            }
-            refuse(call, refusal);
+        if (!passes(call, headers, user -> {})) {
             return new ServerCall.Listener<>() {};
         }
         return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
             private boolean refused;
+            private boolean onlyAnalyses;
 
             @Override
             @SuppressWarnings("unchecked")
             public void onMessage(Q request) {
-                try {
-                    if (!refused) {
-                        Message accepted = letIn((Message) request, user);
-                        if (accepted instanceof ExecutePlanRequest execution) {
-                            abandonIfCancelled(execution);
-                        }
-                        super.onMessage((Q) accepted);
-                    }
-                } catch (CodedException refusal) {
-                    refused = true;
-                    audit(call, user.map(User::name).orElse(addressOf(call)), refusal);
-                    refuse(call, refusal);
-                }
+                onlyAnalyses = request instanceof AnalyzePlanRequest;
+                refused = refused
+                        || !passes(call, headers, user -> {
+                            Message accepted = letIn((Message) request, user);
+                            if (accepted instanceof ExecutePlanRequest execution) {
+                                abandonIfCancelled(execution);
+                            }
+                            super.onMessage((Q) accepted);
+                        });
             }
 
+            /** This is where Spark begins to handle the request. */
             @Override
             public void onHalfClose() {
-                if (!refused) {
+                if (!refused && passes(call, headers, user -> {})) {
+                    Runnable handler = super::onHalfClose;
                     try (var scope = VersionScope.open(spark)) {
-                        PlainQueryInterceptor.during(super::onHalfClose);
+                        PlainQueryInterceptor.during(onlyAnalyses ? () -> PlanningGuard.during(handler) : handler);
                     }
                 }
             }
         };
+    }
+
+    /**
+     * Takes one step of a call as the token's owner, or else refuses the call. The token is checked at every step, since
+     * a client can hold a call open for as long as it likes, and the token may be replaced meanwhile.
+     */
+    private boolean passes(ServerCall<?, ?> call, Metadata headers, Consumer<Optional<User>> step) {
+        Optional<User> user = Optional.empty();
+        try {
+            String token = Objects.requireNonNullElse(headers.get(AUTHORIZATION), "");
+            user = serverContext.users().map(users -> users.authenticate(token.replaceFirst("^Bearer ", "")));
+            step.accept(user);
+            return true;
+        } catch (CodedException refusal) {
+            if (user.isPresent() || BAD_TOKENS_LOGGED_PER_SECOND.tryAcquire()) {
+                audit(call, user.map(User::name).orElse(addressOf(call)), refusal);
+            }
+            refuse(call, refusal);
+            return false;
+        }
     }
 
     private Message letIn(Message request, Optional<User> user) {
@@ -93,14 +106,18 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
         Message own = request.toBuilder()
                 .setField(contextField, UserContext.newBuilder().setUserId(name).build())
                 .build();
+        serverContext.audit().received(name, own);
         Optional<User> analyst = user.filter(known -> !known.mayDoAnything());
         analyst.ifPresent(known -> new RequestGuard(known, serverContext.pathGuard()).check(own));
+        if (own instanceof AnalyzePlanRequest) {
+            PlanningGuard.checkAnalysisRequest(own);
+        }
         String sessionId =
                 (String) request.getField(request.getDescriptorForType().findFieldByName("session_id"));
         if (request instanceof ReattachExecuteRequest reattach) {
             refuseIfInDoubt(new ConnectSession(name, sessionId), reattach);
         }
-        if (!(request instanceof ReleaseSessionRequest || request instanceof FetchErrorDetailsRequest)) {
+        if (!(request instanceof ReleaseSessionRequest)) {
             open(new ConnectSession(name, sessionId), analyst);
         }
         return own instanceof ExecutePlanRequest execution && !execution.hasOperationId()
@@ -175,6 +192,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
         Status status = switch (why.code()) {
             case BAD_CREDENTIALS -> Status.UNAUTHENTICATED;
             case FORBIDDEN -> Status.PERMISSION_DENIED;
+            case BAD_SQL -> Status.INVALID_ARGUMENT;
             case OUTCOME_UNKNOWN -> Status.ABORTED;
             default -> Status.RESOURCE_EXHAUSTED;
         };

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class AuditLogTest {
     @Test
     void aFullDiskSendsTheClientToAnotherGateway() throws IOException {
-        var log = new AuditLog("full", Optional.of(Path.of("/dev/full")));
+        var log = new AuditLog("full", Optional.of(Path.of("/dev/full")), text -> text);
         var query = new TrackedQuery(
                 new QuerySubmission("1", User.operator("ann"), "ann", "run", "", false), "", Optional.empty());
         var refusal = assertThrows(RuntimeException.class, () -> log.started(query));

@@ -1,0 +1,56 @@
+"""The audit log has all that a request says, from the moment that it arrives."""
+
+import contextlib
+
+import pytest
+from conftest import ADMIN_TOKEN
+
+
+def marked(mark):
+    return f"SELECT * FROM edges WHERE CAST(src AS STRING) <> '{mark}'"
+
+
+def beside_a_pivot(spark, mark):
+    pivot = spark.range(1).groupBy().pivot("id").count()
+    pivot.crossJoin(spark.table("edges").where(f"CAST(src AS STRING) <> '{mark}'")).collect()
+
+
+def never_analysed(spark, mark):
+    with contextlib.suppress(Exception):
+        spark.sql(f"SELECT '{mark}' FROM nowhere")
+
+
+REQUESTS = {
+    "a second plan": beside_a_pivot,
+    "a view": lambda spark, mark: spark.sql("CREATE OR REPLACE TEMPORARY VIEW audited AS " + marked(mark)),
+    "a parameter": lambda spark, mark: spark.sql("SELECT :mark FROM edges", {"mark": mark}).collect(),
+    "a query that is never analysed": never_analysed,
+    "a schema": lambda spark, mark: spark.range(1).selectExpr(f"'{mark}'").schema,
+}
+
+
+@pytest.mark.parametrize("request_", REQUESTS)
+def test_a_request_is_logged(gateway, ann, request_):
+    mark = f"the mark of {request_}"
+    REQUESTS[request_](ann, mark)
+    assert "ann" in {line["user"] for line in gateway.audit() if mark in line.get("text", "")}
+
+
+def test_a_long_request_is_cut(gateway, ann):
+    before = len(gateway.audit())
+    ann.sql("SELECT 1 -- " + "long " * 100_000).collect()
+    received = [line["text"] for line in gateway.audit()[before:] if line["status"] == "received"]
+    texts = [text for text in received if "long long" in text]
+    assert texts and all(len(text) <= 1 << 16 and text.endswith("...") for text in texts)
+
+
+def test_no_token_is_logged(gateway, ann, add_user):
+    tokens = [add_user("careless"), ADMIN_TOKEN]
+    ann.sql(marked(" ".join(tokens))).collect()
+    assert not [token for token in tokens if token in str(gateway.audit())]
+
+
+def test_following_a_query_is_not_logged(gateway, add_user):
+    follower = gateway.connect(add_user("follower"))
+    follower.sql("CALL status(id => :id, wait_millis => :wait_millis)", {"id": "none", "wait_millis": 0})
+    assert [line for line in gateway.audit() if line["user"] == "follower"] == []

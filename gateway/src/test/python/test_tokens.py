@@ -1,0 +1,61 @@
+"""Calls that the stock client's own stubs can make, but its sessions do not."""
+
+import contextlib
+import queue
+import uuid
+
+import grpc
+import pytest
+from pyspark.sql.connect import proto
+from pyspark.sql.connect.proto.base_pb2_grpc import SparkConnectServiceStub
+
+SESSIONS = 64
+
+
+@pytest.fixture
+def channel(gateway):
+    trust = grpc.ssl_channel_credentials((gateway.folder / "cert.pem").read_bytes())
+    with grpc.secure_channel(f"localhost:{gateway.port}", trust) as opened:
+        yield opened
+
+
+def bearing(token):
+    return [("authorization", f"Bearer {token}")]
+
+
+def open_session(channel, token, session_id):
+    request = proto.ConfigRequest(session_id=session_id)
+    request.operation.get.keys.append("spark.sql.session.timeZone")
+    SparkConnectServiceStub(channel).Config(request, metadata=bearing(token))
+
+
+@pytest.mark.parametrize("sent_early", [0, 1])
+def test_a_replaced_token_starts_nothing_on_a_call_that_was_open(gateway, channel, add_user, sent_early):
+    """A call is carried out once its request has come and the client has ended its side."""
+    token = add_user("replaced")
+    request = proto.ExecutePlanRequest(session_id=str(uuid.uuid4()))
+    request.plan.root.sql.query = f"SELECT 'replaced {sent_early}'"
+    parts, sent = [request, None], queue.Queue()
+    execute = channel.stream_stream("/spark.connect.SparkConnectService/ExecutePlan", type(request).SerializeToString)
+    answers = execute(iter(sent.get, None), metadata=bearing(token))
+    for part in parts[:sent_early]:
+        sent.put(part)
+    open_session(channel, token, request.session_id)
+
+    add_user("replaced")
+    for part in parts[sent_early:]:
+        sent.put(part)
+    with pytest.raises(grpc.RpcError, match="BAD_CREDENTIALS"):
+        list(answers)
+
+
+def test_asking_for_an_errors_details_opens_no_session_past_the_limit(channel, add_user):
+    token = add_user("hoarder")
+    ids = [str(uuid.uuid4()) for _ in range(SESSIONS + 1)]
+    for session_id in ids:
+        with contextlib.suppress(grpc.RpcError):
+            request = proto.FetchErrorDetailsRequest(session_id=session_id)
+            SparkConnectServiceStub(channel).FetchErrorDetails(request, metadata=bearing(token))
+    open_session(channel, token, ids[0])
+    with pytest.raises(grpc.RpcError, match="LIMIT_REACHED"):
+        open_session(channel, token, ids[-1])
