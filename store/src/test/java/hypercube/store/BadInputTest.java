@@ -46,6 +46,7 @@ class BadInputTest {
         assertRefused(
                 FILE_NOT_FOUND, "holds no", Files.createDirectory(it.folder().resolve("empty")));
         assertRefused(FILE_NOT_FOUND, "Cannot find", "");
+        assertRefused(UNSUPPORTED_INPUT, "06:00.csv", write("06:00.csv", "id,amount\n".getBytes()));
         assertRefused(BAD_OPTION, "no file system is installed for nosuch", "nosuch://host/file");
         assertRefused(BAD_OPTION, "no file system is installed for s3a", "s3a://bucket/file.csv");
         assertFails(BAD_OPTION, "cannot name a table", () -> it.replace("../t=x.csv"));

@@ -71,7 +71,7 @@ final class FolderColumns {
 
     private static List<DataType> candidates(Set<String> texts) {
         if (texts.isEmpty()) {
-            return List.of();
+            return List.of(DataTypes.NullType);
         } else if (texts.stream().allMatch(WHOLE.asMatchPredicate())) {
             int digits = texts.stream()
                     .mapToInt(text -> text.replace("-", "").length())

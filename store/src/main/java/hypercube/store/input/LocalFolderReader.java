@@ -49,6 +49,10 @@ final class LocalFolderReader {
             Path file = onDisk(listed.getPath());
             if (!Files.isRegularFile(file)) {
                 throw new CodedException(ErrorCode.UNSUPPORTED_INPUT, file + " is not a regular file.");
+            } else if (file.getFileName().toString().contains(":")) {
+                throw new CodedException(
+                        ErrorCode.UNSUPPORTED_INPUT,
+                        "Hadoop cannot open %s, whose name has a colon. Rename it.".formatted(file));
             } else if (!Files.isReadable(file)) {
                 throw new CodedException(
                         ErrorCode.FILE_NOT_FOUND, "Cannot read %s: permission denied.".formatted(file));
