@@ -55,9 +55,9 @@ public final class GatewayFiles {
     }
 
     /**
-     * On HDFS each append begins a new block, since a DataNode that reopens one keeps space reserved for it until it has
-     * none left. A file may have only so many blocks, so the short ones at its end are rewritten as one when they would
-     * fill it. A failure may therefore leave the file shorter than it was.
+     * On HDFS each append begins a new block, since a DataNode that reopens one counts its bytes as used once more,
+     * until it believes its disk full. A file may have only so many blocks, so the short ones at its end are rewritten as
+     * one when they would fill it. A failure may therefore leave the file shorter than it was.
      */
     public static void append(Path file, byte[] bytes) throws IOException {
         var disk = of(file);

@@ -14,7 +14,6 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.MiniDFSCluster;
-import org.apache.hadoop.hdfs.server.datanode.fsdataset.impl.FsVolumeImpl;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
 import org.junit.jupiter.api.AfterAll;
@@ -53,13 +52,14 @@ class FileTransferAreaTest {
     }
 
     @Test
-    void anUploadLeavesNoSpaceReservedOnADataNode() throws IOException {
-        for (int offset = 0; offset < 3000; offset += 1000) {
-            area.upload("reserved/a.csv", offset, new byte[1000]);
+    void aDataNodeCountsAnUploadsBytesOnce() throws IOException {
+        var volumes = hdfs.getDataNodes().get(0).getFSDataset();
+        long before = volumes.getDfsUsed();
+        int chunkBytes = 1 << 20;
+        for (int chunk = 0; chunk < 5; chunk++) {
+            area.upload("counted/a.csv", chunk * chunkBytes, new byte[chunkBytes]);
         }
-        try (var volumes = hdfs.getDataNodes().get(0).getFSDataset().getFsVolumeReferences()) {
-            volumes.forEach(volume -> assertEquals(0, ((FsVolumeImpl) volume).getReservedForReplicas()));
-        }
+        assertEquals(5, Math.round((volumes.getDfsUsed() - before) / (double) chunkBytes));
     }
 
     @Test
