@@ -71,3 +71,17 @@ SELECT count(*) FROM VALUES (INTERVAL 1 DAY), (INTERVAL 2 DAY) a(x) JOIN VALUES 
 SELECT m['k'], to_json(v), z, i IS NULL FROM (SELECT id, map('k', id) m, parse_json('[' || id || ']') v FROM range(3)) a
 JOIN (SELECT id, NULL z, make_interval(0, 1, 0, id) i FROM range(2, 4)) b ON a.id = b.id AND size(m) + extract(DAY FROM i) > length(v::STRING) - 1;
 --> 2 | [2] | NULL | false
+
+CREATE TEMP VIEW twice AS SELECT id % 50 AS origin, id % 50 AS src, id * 7 % 47 AS dst, 'k' || id % 50 AS p, 'k' || id % 50 AS q FROM range(200);
+
+-- One column may be two keys, under two names.
+SELECT count(*) FROM twice h JOIN range(50) a ON a.id = h.src JOIN twice c ON c.dst = h.origin;
+--> 800
+
+-- Both names may be keys of one folded dimension.
+SELECT count(*) FROM twice a JOIN twice b ON b.src = a.origin JOIN twice c ON c.src = b.origin AND c.origin = a.src;
+--> 3200
+
+-- And they may be hashed.
+SELECT count(*) FROM twice a JOIN twice b ON b.p = a.q JOIN twice c ON c.p = b.q AND c.q = a.p;
+--> 3200

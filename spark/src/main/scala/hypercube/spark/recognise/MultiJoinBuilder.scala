@@ -83,7 +83,7 @@ final class MultiJoinBuilder private (joins: FlattenedJoins, output: Seq[Attribu
   private def keysOf(atom: Int): Seq[Atom.Key] = for {
     (variable, index) <- variables.zipWithIndex if variable.atoms.contains(atom)
   } yield {
-    val key = column(atom, variable.key(atom))
+    val key = source(atom).key(atom, inputs(atom).overBase(variable.key(atom)))
     if (!variable.isExact) {
       source(atom).show(
         key,

@@ -11,13 +11,20 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 private final class SourceBuilder(val base: LogicalPlan) {
   private val columns = mutable.ArrayBuffer.empty[ComputedColumn]
   private val indexes = mutable.Map.empty[Any, Int]
+  private val keys = mutable.Set.empty[(Int, Int)]
   private val filters = mutable.SortedMap.empty[Int, Seq[Expression]]
   private val derived = mutable.Map.empty[Int, Seq[(Attribute, ValueRange)]].withDefaultValue(Nil)
 
   /** The number of the column with this value, which the atom will be shipped with. */
-  def column(atom: Int, value: Expression): Int = {
-    val index =
-      indexes.getOrElseUpdate(PlanEquivalence.key(value), columns.addOne(ComputedColumn(value, 0, Nil)).size - 1)
+  def column(atom: Int, value: Expression): Int = column(atom, value, copy = 0)
+
+  /** The same for one more of the atom's keys. No two of those may have one column, so a value that is two gets two. */
+  def key(atom: Int, value: Expression): Int =
+    Iterator.from(0).map(column(atom, value, _)).find(index => keys.add(atom -> index)).get
+
+  private def column(atom: Int, value: Expression, copy: Int): Int = {
+    val identity = PlanEquivalence.key(value) -> copy
+    val index = indexes.getOrElseUpdate(identity, columns.addOne(ComputedColumn(value, 0, Nil)).size - 1)
     columns(index) = columns(index).copy(users = columns(index).users | 1L << atom)
     index
   }
