@@ -71,3 +71,7 @@ SELECT a.x, b.x FROM i a JOIN i b ON a.k = b.k AND b.x >= a.x + 1 WHERE a.x > 0;
 --> 2147483647 | 2147483647
 --> 2147483647 | -2147483648
 --> 2147483647 | 0
+
+-- A factor so small that the column's limit is beyond every double filters nothing.
+SELECT count(*) FROM range(-5, 5) a JOIN range(-5, 5) b ON a.id = b.id WHERE a.id * 1e-310 <= 5 AND b.id * 1e-310 >= -5;
+--> 10

@@ -11,9 +11,12 @@ private[spark] final case class ValueRange(low: Long, high: Long) {
 private[spark] object ValueRange {
   val Any: ValueRange = ValueRange(Long.MinValue, Long.MaxValue)
 
-  def atMost(value: Double): ValueRange = Any.copy(high = math.ceil(Math.nextUp(value)).toLong)
+  /** A limit that has overflowed while it was worked out may be NaN, which says nothing. */
+  def atMost(value: Double): ValueRange =
+    if (value.isNaN) Any else Any.copy(high = math.ceil(Math.nextUp(value)).toLong)
 
-  def atLeast(value: Double): ValueRange = Any.copy(low = math.floor(Math.nextDown(value)).toLong)
+  def atLeast(value: Double): ValueRange =
+    if (value.isNaN) Any else Any.copy(low = math.floor(Math.nextDown(value)).toLong)
 
   /** The limits that say just the same as a comparison of an exact column with a constant, or a test for null. */
   def equalTo(condition: Expression): Option[(Attribute, ValueRange)] = condition match {
