@@ -3,6 +3,7 @@ package hypercube.core.join;
 import hypercube.core.tile.ParallelLoop;
 import hypercube.core.tile.WordHash;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,6 +12,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 final class KeyHashTable {
     /** How far a pair may lie from its home. Random keys stay within this, so those that do not were made to collide. */
     private static final int MAX_DISTANCE = 2 * 128;
+
+    /** Each key takes four words of one array. */
+    static final int MAX_KEYS = 500_000_000;
 
     /** Pairs of a key and its range, each near where the key's high bits say. */
     private final long[] table;
@@ -24,6 +28,10 @@ final class KeyHashTable {
      * @param starts of partitions by the keys' high bits. Each fills its own section of the table, which fits the cache.
      */
     KeyHashTable(long[] keys, int[] starts, int distinct, ParallelLoop cores) {
+        if (distinct > MAX_KEYS) {
+            throw new IllegalArgumentException(String.format(
+                    Locale.ROOT, "An index cannot hold %,d distinct keys, but at most %,d", distinct, MAX_KEYS));
+        }
         int partitions = starts.length - 1;
         int section = 2 * distinct / partitions + 1;
         capacity = section * partitions;

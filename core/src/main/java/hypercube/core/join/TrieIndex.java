@@ -21,6 +21,9 @@ public final class TrieIndex {
     /** A row's position, its fingerprint, and its part of the hash table when a key has two rows. */
     private static final int OVERHEAD_BYTES = 22;
 
+    /** Rows that take no more than this, by {@link #rowBytes}, have few enough keys for the hash table. */
+    public static final long MAX_BYTES = (2L * Long.BYTES + OVERHEAD_BYTES) * KeyHashTable.MAX_KEYS;
+
     final ColumnarRows input;
     final long[][] indexColumns;
     /** For each position, its row in the input. */

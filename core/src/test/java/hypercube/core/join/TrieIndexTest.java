@@ -44,6 +44,14 @@ class TrieIndexTest {
     }
 
     @Test
+    void refusesMoreKeysThanItsHashTableCanAddress() {
+        var refusal = assertThrows(
+                IllegalArgumentException.class,
+                () -> new KeyHashTable(new long[0], new int[] {0, 0}, 1 << 29, ParallelLoop.UNCANCELLABLE));
+        assertTrue(refusal.getMessage().contains("536,870,912 distinct keys"), refusal::getMessage);
+    }
+
+    @Test
     void findsEachKeysRowsInOrder() {
         for (int keys : new int[] {3, 20_000, 2_000_000}) {
             ColumnarRows rows = draw(keys);

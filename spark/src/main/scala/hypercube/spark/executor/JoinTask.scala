@@ -4,7 +4,7 @@ import scala.annotation.tailrec
 import scala.concurrent.duration.FiniteDuration
 import scala.util.Try
 
-import hypercube.core.join.JoinOrder
+import hypercube.core.join.{JoinOrder, TrieIndex}
 import hypercube.core.query.JoinQuery
 import hypercube.core.schedule.{RunPacer, SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.{FetchManifest, TileBuffer, TileSchema}
@@ -108,7 +108,7 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
       new TileBuffer(
         manifest,
         descriptor.schemas,
-        runtime.memory.capped(descriptor.cellBytes),
+        runtime.memory.capped(descriptor.cellBytes.min(TrieIndex.MAX_BYTES)),
         () => runtime.storage.scratchFile())
     new TileFetcher(buffer, runtime, round, descriptor.splits, manifest.bytes.toDouble / descriptor.mappedBytes)
   }
