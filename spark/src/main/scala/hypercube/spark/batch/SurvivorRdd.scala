@@ -2,6 +2,7 @@ package hypercube.spark.batch
 
 import hypercube.core.layout.KeySelection
 import hypercube.core.tile.ColumnarRows
+import hypercube.spark.driver.UnorderedRdd
 import hypercube.spark.executor.{CellAccount, SingleCellJoin, SurvivorFetcher}
 import hypercube.spark.scope.{LeasedRdd, ScratchLease}
 import org.apache.spark.{OneToOneDependency, Partition, SparkContext, TaskContext}
@@ -41,6 +42,7 @@ private final class SurvivorRdd(
     @transient val service: SurvivorService,
     @transient val lease: ScratchLease)
     extends RDD[ColumnarRows](owner, Nil)
+    with UnorderedRdd[ColumnarRows]
     with LeasedRdd
     with ReadsStoredRows {
 
@@ -77,7 +79,8 @@ private final class SingleCellJoinRdd(
     unreduced: CellAccount,
     join: SingleCellJoin,
     @transient val ledger: SingleCellLedger)
-    extends RDD[InternalRow](inputs.head.context, inputs.map(new OneToOneDependency(_))) {
+    extends RDD[InternalRow](inputs.head.context, inputs.map(new OneToOneDependency(_)))
+    with UnorderedRdd[InternalRow] {
 
   override protected def getPartitions: Array[Partition] = Array(SingleCellJoinRdd.Cell(inputs.map(_.partitions.head)))
 

@@ -16,7 +16,8 @@ private final class JoinRdd(
     descriptor: JoinTaskDescriptor,
     partitionCount: Int,
     @transient val handler: TaskRequestHandler)
-    extends RDD[InternalRow](scan.sparkContext, Seq(new JoinRdd.RecoveryDependency(scan))) {
+    extends RDD[InternalRow](scan.sparkContext, Seq(new JoinRdd.RecoveryDependency(scan)))
+    with UnorderedRdd[InternalRow] {
 
   override protected def getPartitions: Array[Partition] = Array.tabulate(partitionCount)(JoinRdd.JoinPartition)
 
