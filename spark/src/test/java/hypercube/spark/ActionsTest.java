@@ -16,13 +16,21 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.spark.rdd.DeterministicLevel;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Observation;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.catalyst.expressions.LessThan;
+import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef$;
+import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.execution.ColumnarRule;
+import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.execution.FilterExec;
+import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Tag;
@@ -31,6 +39,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Spark reads a result's partitions twice, in part, one by one or all in one task. Each way gives every row once. */
 @Tag("slow")
@@ -252,6 +261,55 @@ class ActionsTest {
                 .join(spark.range(10), "id")
                 .collectAsList();
         assertEquals(Map.of("seen", 100L), observation.getAsJava());
+    }
+
+    /** Spark deals an RDD's rows out by their position, and after a loss must know that they may come in another order. */
+    @Test
+    void aJoinsRddDoesNotClaimAFixedOrder() {
+        var rows = spark.sql("SELECT id FROM range(9) JOIN range(9) USING (id)").rdd();
+        assertEquals(DeterministicLevel.UNORDERED(), rows.outputDeterministicLevel());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", ""})
+    void twoListingsOfOneFolderAreTwoInputs(String firstApiSources) {
+        spark.conf().set("spark.sql.sources.useV1SourceList", firstApiSources);
+        var growing = folder + "/growing" + firstApiSources;
+        spark.range(10).write().parquet(growing);
+        var earlier = spark.read().parquet(growing).as("e");
+        assertEquals(10, earlier.count());
+        spark.range(10, 20).write().mode("append").parquet(growing);
+        var later = spark.read().parquet(growing).as("l");
+        assertEquals(10, earlier.join(later, expr("l.id = e.id + 1")).count());
+        assertEquals(10, later.join(earlier, expr("l.id = e.id + 1")).count());
+    }
+
+    /** Delta Lake hides deleted rows in this way. */
+    @Test
+    void aFilterThatAnotherExtensionPutsOnAScanIsApplied() {
+        var extensions = new SparkSessionExtensions();
+        new HypercubeExtension().apply(extensions);
+        extensions.injectColumnar(session -> new ColumnarRule() {
+            @Override
+            public Rule<SparkPlan> preColumnarTransitions() {
+                return new HideRowsFromTen();
+            }
+        });
+        var extended = LocalSpark.sessionWith(extensions, spark);
+        extended.range(100).write().parquet(folder + "/hidden");
+        var rows = extended.read().parquet(folder + "/hidden");
+        var pairs = rows.as("a").join(rows.as("b"), expr("b.id = a.id + 1"));
+        assertEquals(9, pairs.count());
+        assertEquals(7, pairs.where("a.id > 1 AND b.id > 1").count());
+    }
+
+    private static final class HideRowsFromTen extends Rule<SparkPlan> {
+        @Override
+        public SparkPlan apply(SparkPlan plan) {
+            return plan instanceof FileSourceScanExec
+                    ? new FilterExec(new LessThan(plan.output().head(), new Literal(10L, DataTypes.LongType)), plan)
+                    : plan.mapChildren(this::apply);
+        }
     }
 
     @Test

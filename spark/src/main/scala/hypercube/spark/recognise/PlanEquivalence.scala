@@ -2,13 +2,16 @@ package hypercube.spark.recognise
 
 import org.apache.spark.sql.catalyst.expressions.{Attribute, BoundReference, ExprId, Expression, Literal}
 import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan}
+import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation, FileTable}
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation, PartitioningAwareFileIndex}
 
 /**
  * Tells when two expressions, or two plans, may stand for each other.
  *
  * Spark's `semanticEquals` and `sameResult` are too generous for that. They ignore the order of the terms of a sum or a
  * conjunction, which decides how doubles round, whether integers overflow, and which condition guards which. So the
- * operands must also come in the same order.
+ * operands must also come in the same order. They also take two listings of one folder for the same, whatever files
+ * each has found, so those must be the same too.
  */
 private[spark] object PlanEquivalence {
 
@@ -18,10 +21,26 @@ private[spark] object PlanEquivalence {
   def holds(one: Expression, other: Expression): Boolean = key(one) == key(other)
 
   /** Equal for plans that compute the same, but for any random values that they draw. */
-  def key(plan: LogicalPlan): Any = plan.canonicalized -> operands(plan)
+  def key(plan: LogicalPlan): Any = (plan.canonicalized, operands(plan), files(plan))
 
   def holds(one: LogicalPlan, other: LogicalPlan): Boolean =
     (one eq other) || one.deterministic && key(one) == key(other)
+
+  private def files(plan: LogicalPlan): Seq[Any] = {
+    def source(node: LogicalPlan): Any = node match {
+      case table: LogicalRelation => table.relation
+      case table: DataSourceV2Relation => table.table
+      case scan: DataSourceV2ScanRelation => scan.relation.table
+      case _ => ()
+    }
+    val indexes = plan.collectWithSubqueries { case node => source(node) }.collect {
+      case relation: HadoopFsRelation => relation.location
+      case table: FileTable => table.fileIndex
+    }
+    indexes.collect { case listing: PartitioningAwareFileIndex =>
+      listing.allFiles().map(file => (file.getPath, file.getLen, file.getModificationTime)).toSet
+    }
+  }
 
   /** Constants are taken as text, since Spark's 0.0 and -0.0 are equal. */
   private def operands(expression: Expression, name: ExprId => Any): Seq[Any] = expression.collect {
