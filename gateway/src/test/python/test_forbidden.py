@@ -43,6 +43,7 @@ STATEMENTS = {
     "revoke a user": "CALL revoke_user('ann')",
     "raise a limit": "CALL limit_user('ann', queries => 1000)",
     "leave the estimate behind": "SET spark.hypercube.enabled = false",
+    "turn the fixes of Spark off": "SET spark.hypercube.fixes = false",
     "pose as another": "SET spark.hypercube.gateway.caller = admin",
     "another store": "SET spark.sql.catalog.hypercube.root = /etc",
     "another pool": "SET spark.sql.thriftserver.scheduler.pool = mine",

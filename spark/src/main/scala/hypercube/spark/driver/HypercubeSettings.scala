@@ -28,6 +28,8 @@ object HypercubeSettings {
 
   private val Enabled =
     setting("enabled", true, "Run each block of inner joins in one round. If false, Spark joins pair by pair.")
+  private val Fixes =
+    setting("fixes", true, "Mend Spark's own wrong answers, whether or not the joins are Spark's. False is for tests.")
   private val Workers =
     setting("workers", 0, "Lay the grid out for this many separate workers; 0 chooses for the cluster as it is.")
   private val Skew = setting("skew", true, "Balance keys by their weight, and split those too heavy for one bucket.")
@@ -68,6 +70,7 @@ object HypercubeSettings {
   def all(): java.util.List[HypercubeSetting] =
     Seq(
       Enabled,
+      Fixes,
       Workers,
       Skew,
       Fold,
@@ -85,6 +88,8 @@ object HypercubeSettings {
       Eager).asJava
 
   private[spark] def isEnabled(conf: SQLConf): Boolean = Enabled.isOn(conf)
+
+  private[spark] def areFixesEnabled(conf: SQLConf): Boolean = Fixes.isOn(conf)
 
   private[spark] def tuning(conf: SQLConf): HypercubeConf = HypercubeConf(
     Workers.count(conf, MaxWorkers).map(_.toInt),

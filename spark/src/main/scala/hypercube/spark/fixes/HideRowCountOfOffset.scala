@@ -1,7 +1,6 @@
 package hypercube.spark.fixes
 
 import hypercube.spark.recognise.OptimizerBarrier
-import hypercube.spark.rules.RecogniseMultiJoins
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 
@@ -13,7 +12,7 @@ import org.apache.spark.sql.catalyst.rules.Rule
  */
 private object HideRowCountOfOffset extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    if (RecogniseMultiJoins.appliesTo(plan) && conf.adaptiveExecutionEnabled) hiddenBelow(plan) else plan
+    if (SparkFixesExtension.appliesTo(plan) && conf.adaptiveExecutionEnabled) hiddenBelow(plan) else plan
 
   private def hidden(plan: LogicalPlan): LogicalPlan =
     if (isOffset(plan)) OptimizerBarrier(hiddenBelow(plan)) else hiddenBelow(plan)

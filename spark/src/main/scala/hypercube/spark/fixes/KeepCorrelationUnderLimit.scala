@@ -1,6 +1,5 @@
 package hypercube.spark.fixes
 
-import hypercube.spark.rules.RecogniseMultiJoins
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -14,12 +13,42 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.OUTER_REFERENCE
  */
 private object KeepCorrelationUnderLimit extends Rule[LogicalPlan] with PredicateHelper {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    if (!RecogniseMultiJoins.appliesTo(plan) || !plan.containsPattern(OUTER_REFERENCE)) plan
+    if (!SparkFixesExtension.appliesTo(plan) || !plan.containsPattern(OUTER_REFERENCE)) plan
     else
-      plan.transformUpWithSubqueries {
-        case cut @ (_: GlobalLimit | _: Offset) => cutBeforeProjecting(cut.mapChildren(pinned))
-        case cut: LocalLimit => cutBeforeProjecting(cut)
+      plan.transformUpWithSubqueries { case node =>
+        node.transformExpressions {
+          case subquery: SubqueryExpression if subquery.isCorrelated => subquery.withNewPlan(mended(subquery.plan))
+        }
       }
+
+  private def mended(subquery: LogicalPlan): LogicalPlan = {
+    val plain = subquery.transformUp {
+      case cut @ (_: GlobalLimit | _: Offset) => cutBeforeProjecting(cut.mapChildren(pinned))
+      case cut: LocalLimit => cutBeforeProjecting(cut)
+    }
+    val all = outerColumns(plain)
+    plain.transformUp { case cut @ (_: GlobalLimit | _: Offset) => mentioning(all)(cut) }
+  }
+
+  /**
+   * If an operator above the cut needs another outer column, Spark repeats the rows below the cut for each of its values.
+   * It groups them only by outer columns that are mentioned there, so a filter that is always true mentions the rest.
+   */
+  private def mentioning(columns: Seq[OuterReference])(rows: LogicalPlan): LogicalPlan = {
+    val own = outerColumns(rows).map(_.exprId)
+    val missing = columns.filterNot(column => own.contains(column.exprId))
+    rows match {
+      case _ if own.isEmpty || missing.isEmpty => rows
+      case _: GlobalLimit | _: LocalLimit | _: Offset | _: Sort => rows.mapChildren(mentioning(columns))
+      case _ => Filter(Coalesce(Literal.TrueLiteral +: missing.map(IsNull)), rows)
+    }
+  }
+
+  private def outerColumns(plan: LogicalPlan): Seq[OuterReference] =
+    plan.flatMap(_.expressions.flatMap(outerColumns)).distinctBy(_.exprId)
+
+  private def outerColumns(value: Expression): Seq[OuterReference] =
+    value.collect { case outer: OuterReference => outer }
 
   /** Spark looks for the sort right below the cut, but a projection lies between if a key is not among the columns. */
   private def cutBeforeProjecting(cut: LogicalPlan): LogicalPlan = cut.children.head match {
@@ -29,25 +58,29 @@ private object KeepCorrelationUnderLimit extends Rule[LogicalPlan] with Predicat
   }
 
   /**
-   * Spark moves an equality with the outer row above the cut, but groups by it only if one bare column equals one bare
-   * outer column. Any other is wrapped in a `coalesce` of one argument, which Spark leaves in place and unwraps later.
+   * Spark moves an equality with the outer row above the cut. It groups by it rightly only if one bare column equals one
+   * bare outer column, which no other equality reads, nor any operator below or beside it. Any other is wrapped in a
+   * `coalesce` of one argument, which Spark leaves in place and unwraps later.
    */
   private def pinned(limited: LogicalPlan): LogicalPlan = {
     val correlations = limited.flatMap(_.expressions.flatMap(splitConjunctivePredicates)).collect {
       case equality @ Equality(_, _) if isCorrelated(equality) => equality
     }
-    val compared = correlations.flatMap(_.collect { case outer: OuterReference => outer.exprId })
-    def isGroup(column: Expression, value: Expression) = (column, value) match {
-      case (_: Attribute, outer: OuterReference) => compared.count(_ == outer.exprId) == 1
-      case _ => false
+    limited.transform { case node @ (_: Filter | _: Join) =>
+      val elsewhere = limited.collect { case other if !other.exists(_ eq node) => other.expressions }.flatten
+      val read = (correlations ++ elsewhere).flatMap(outerColumns).map(_.exprId)
+      def isGroup(column: Expression, value: Expression) = (column, value) match {
+        case (_: Attribute, outer: OuterReference) => read.count(_ == outer.exprId) == 1
+        case _ => false
+      }
+      def pin(condition: Expression): Expression = condition match {
+        case both: And => both.mapChildren(pin)
+        case Equality(left, right) if isCorrelated(condition) && !isGroup(left, right) && !isGroup(right, left) =>
+          Coalesce(Seq(condition))
+        case _ => condition
+      }
+      node.mapExpressions(pin)
     }
-    def pin(condition: Expression): Expression = condition match {
-      case both: And => both.mapChildren(pin)
-      case Equality(left, right) if isCorrelated(condition) && !isGroup(left, right) && !isGroup(right, left) =>
-        Coalesce(Seq(condition))
-      case _ => condition
-    }
-    limited.transform { case node @ (_: Filter | _: Join) => node.mapExpressions(pin) }
   }
 
   private def isCorrelated(condition: Expression): Boolean =

@@ -17,7 +17,7 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.BINARY_ARITHMETIC
  */
 private object KeepFloatingPointOrder extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    if (!HypercubeSettings.isEnabled(conf)) plan
+    if (!HypercubeSettings.areFixesEnabled(conf)) plan
     else
       plan.transformUpWithSubqueriesAndPruning(_.containsPattern(BINARY_ARITHMETIC)) {
         // Spark has accepted the columns of a GROUP BY by its own comparison, and must be able to match them again.

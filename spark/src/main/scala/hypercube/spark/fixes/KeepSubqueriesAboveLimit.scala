@@ -1,7 +1,6 @@
 package hypercube.spark.fixes
 
 import hypercube.spark.recognise.OptimizerBarrier
-import hypercube.spark.rules.RecogniseMultiJoins
 import org.apache.spark.sql.catalyst.expressions.{ScalarSubquery, SubqueryExpression}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -17,7 +16,7 @@ import org.apache.spark.sql.hypercube.PlanInternals
  */
 private final class KeepSubqueriesAboveLimit(session: SparkSession) extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
-    if (!RecogniseMultiJoins.appliesTo(plan) || !plan.containsAllPatterns(PLAN_EXPRESSION, SORT)) plan
+    if (!SparkFixesExtension.appliesTo(plan) || !plan.containsAllPatterns(PLAN_EXPRESSION, SORT)) plan
     else {
       val mayReadAWith = plan.collectWithSubqueries { case node if makesAJoin(node) && node.containsPattern(CTE) => () }
       plan.transformUpWithSubqueries {

@@ -2,15 +2,17 @@ package hypercube.spark.fixes
 
 import hypercube.spark.driver.HypercubeSettings
 import hypercube.spark.recognise.PlanOptimizerBarriers
-import hypercube.spark.rules.{KeepOrderUnderLimit, PhysicalPlans}
+import hypercube.spark.rules.{ChecksumUnrepeatableShuffles, KeepOrderUnderLimit, PhysicalPlans, SortBeforeRandomValues}
 import org.apache.spark.sql.SparkSessionExtensions
+import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, RowLevelWrite}
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.internal.SQLConf
 
 /**
  * Mends some wrong answers that Spark gives by itself, with or without a join; docs/spark-fixes.md has a case of each.
- * The join does not need this extension. Like the join, it changes no plan while `spark.hypercube.enabled` is false.
+ * The join does not need this extension. It changes no plan while `spark.hypercube.fixes` is false.
  */
 class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
@@ -21,6 +23,16 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectOptimizerRule(_ => KeepFloatingPointOrder)
     extensions.injectPreCBORule(_ => HideRowCountOfOffset)
     extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)
-    PhysicalPlans.injectExchangeRule(extensions)(new KeepOrderUnderLimit(_ => HypercubeSettings.isEnabled(SQLConf.get)))
+    val everywhere = (_: SparkPlan) => HypercubeSettings.areFixesEnabled(SQLConf.get)
+    Seq(
+      new KeepOrderUnderLimit(everywhere),
+      new SortBeforeRandomValues(everywhere),
+      new ChecksumUnrepeatableShuffles(everywhere))
+      .foreach(PhysicalPlans.injectExchangeRule(extensions))
   }
+}
+
+private object SparkFixesExtension {
+  def appliesTo(plan: LogicalPlan): Boolean =
+    HypercubeSettings.areFixesEnabled(SQLConf.get) && !plan.isStreaming && !plan.isInstanceOf[RowLevelWrite]
 }
