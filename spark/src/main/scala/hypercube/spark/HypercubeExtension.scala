@@ -30,7 +30,8 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
       new FuseAggregates(PhysicalPlans.readsOurOperators),
       new KeepOrderUnderLimit(PhysicalPlans.readsOurOperators),
       ShuffleBeforeRereadingJoin,
-      SortBeforeRandomValues
+      new SortBeforeRandomValues(PhysicalPlans.readsOurOperators),
+      new ChecksumUnrepeatableShuffles(PhysicalPlans.readsOurOperators)
     )
       .foreach(PhysicalPlans.injectExchangeRule(extensions))
     extensions.injectQueryStageOptimizerRule(new CountOtherRows(_))

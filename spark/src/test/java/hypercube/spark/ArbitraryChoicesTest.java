@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterAll;
@@ -201,6 +203,18 @@ class ArbitraryChoicesTest {
                 SELECT if(spark_partition_id() < 40, id, crash_once(id)) AS id
                 FROM (SELECT /*+ REPARTITION(64, salt) */ *
                       FROM (SELECT x.id, rand() AS salt FROM acc x JOIN acc y ON y.id = x.id * 7 % 200000))""");
+    }
+
+    /** No join of ours lies below. A value that no seed decides makes Spark run the reducers again. */
+    @ParameterizedTest
+    @ValueSource(strings = {"rand()", "roll()"})
+    void soDoThoseThatComeFromAShuffleOfSparks(String salt) {
+        UDF0<Double> roll = () -> ThreadLocalRandom.current().nextDouble();
+        spark.udf().register("roll", udf(roll, DataTypes.DoubleType).asNondeterministic());
+        assertEachIdOnceThoughAnExecutorDies("""
+                SELECT if(spark_partition_id() < 40, id, crash_once(id)) AS id
+                FROM (SELECT /*+ REPARTITION(64, salt) */ *
+                      FROM (SELECT id, %s AS salt FROM (SELECT /*+ REPARTITION(24, id) */ id FROM acc)))""".formatted(salt));
     }
 
     private static void assertEachIdOnceThoughAnExecutorDies(String ids) {

@@ -3,17 +3,24 @@ package hypercube.spark;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cases of docs/spark-fixes.md that depend on the plan. Once Spark plans one as we do, its fix can go. */
 @Tag("slow")
 class SparkFixesTest {
     private final SparkSession fixed = LocalSpark.session();
-    private final SparkSession disabled = LocalSpark.session(Map.of("spark.hypercube.enabled", false));
+    private final SparkSession disabled =
+            LocalSpark.session(Map.of("spark.hypercube.enabled", false, "spark.hypercube.fixes", false));
+    private final SparkSession pairwise = LocalSpark.session(Map.of("spark.hypercube.enabled", false));
     private final SparkSession stock = LocalSpark.stockSession(fixed);
 
     @ParameterizedTest
@@ -26,8 +33,78 @@ class SparkFixesTest {
             """)
     void changesThePlanAndMendsTheAnswerUnlessDisabled(String row, String query) {
         assertEquals(row, String.join("\n", Answer.of(fixed.sql(query)).rows()));
+        assertEquals(row, String.join("\n", Answer.of(pairwise.sql(query)).rows()));
         assertNotEquals(plan(stock, query), plan(fixed, query));
+        assertNotEquals(plan(stock, query), plan(pairwise, query));
         assertEquals(plan(stock, query), plan(disabled, query));
+    }
+
+    /** Both alerts are of one account, whose first two payments were sent and paid in the countries 1 and 2. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT z.id FROM (%s) z WHERE z.sent = a.country AND z.paid = a.country ORDER BY z.id LIMIT 1",
+                "SELECT z.id FROM (%s) z WHERE z.sent >= a.country ORDER BY z.id LIMIT 1",
+                "SELECT min(z.id) AS id FROM (%s) z WHERE z.sent >= a.country",
+                "SELECT z.id - 20 + 10 * a.country AS id FROM (%s OFFSET 1) z WHERE z.id = 20",
+                "SELECT p.id * a.country AS id FROM payments p WHERE p.account = a.account ORDER BY p.sent LIMIT 1",
+                "SELECT 10 * z.paid AS id FROM (SELECT * FROM payments p WHERE p.sent >= a.country - 5) z"
+                        + " WHERE z.paid = a.country ORDER BY z.id LIMIT 1"
+            })
+    void aCorrelatedLimitCountsTheRowsOfItsOwnOuterRow(String subquery) {
+        var firstTwo = "SELECT * FROM payments p WHERE p.account = a.account ORDER BY p.id LIMIT 2";
+        var query = """
+                WITH alerts AS (SELECT * FROM (VALUES (7, 1), (7, 2)) v(account, country)),
+                     payments AS (SELECT * FROM (VALUES (10, 7, 1, 1), (20, 7, 2, 2), (30, 7, 3, 3)) v(id, account, sent, paid))
+                SELECT a.country, l.id FROM alerts a, LATERAL (%s) l""".formatted(subquery.formatted(firstTwo));
+        for (var session : List.of(fixed, pairwise)) {
+            assertEquals(
+                    new Answer(List.of("1 | 10", "2 | 20")),
+                    Answer.of(session.sql(query)).sorted());
+        }
+    }
+
+    /** A map task that runs again may get its rows in another order, as these two plans do. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, rand(1) AS drawn FROM %s",
+                "SELECT m, rand(1) AS drawn FROM (SELECT /*+ REPARTITION(1) */ map(1, id) AS m FROM %s)",
+                "SELECT z, rand(1) AS drawn FROM (SELECT /*+ REPARTITION(1) */ (id - 5) * 0D AS z FROM %s)",
+                "SELECT id, monotonically_increasing_id() AS drawn FROM %s",
+                "SELECT id, row_number() OVER (ORDER BY id %% 2) AS drawn FROM %s",
+                "SELECT id, row_number() OVER (ORDER BY rand(1)) AS drawn FROM %s",
+                "SELECT id AS drawn FROM %s TABLESAMPLE (50 PERCENT) REPEATABLE (1)",
+                "SELECT id AS drawn FROM %s ORDER BY id %% 2 LIMIT 3"
+            })
+    void whatIsShuffledDoesNotDependOnTheOrderInWhichRowsArrive(String rows) {
+        var answers = Stream.of("id", "19 - id")
+                .map(order -> {
+                    var arriving = "(SELECT /*+ REPARTITION(1) */ %s AS id FROM range(0, 20, 1, 1))".formatted(order);
+                    var query = "SELECT /*+ REPARTITION(3, drawn) */ * FROM (%s)".formatted(rows.formatted(arriving));
+                    return pairwise.sql(query).collectAsList().stream()
+                            .map(Row::toString)
+                            .sorted()
+                            .toList();
+                })
+                .toList();
+        assertEquals(answers.get(0), answers.get(1));
+    }
+
+    @Test
+    void rowsThatHaveAnOrderAreNumberedInIt() {
+        var query = """
+                SELECT /*+ REPARTITION(3, n) */ * FROM (
+                  SELECT name, monotonically_increasing_id() AS n FROM (SELECT 9 - id AS name FROM range(9) ORDER BY id * id LIMIT 2))""";
+        assertEquals(
+                new Answer(List.of("8 | 1", "9 | 0")),
+                Answer.of(fixed.sql(query)).sorted());
+    }
+
+    @Test
+    void rowsThatComeInAFixedOrderAreNotSorted() {
+        var query = "SELECT /*+ REPARTITION(3, drawn) */ * FROM (SELECT -id, rand(1) AS drawn FROM range(9))";
+        assertEquals(plan(stock, query), plan(fixed, query));
     }
 
     @ParameterizedTest

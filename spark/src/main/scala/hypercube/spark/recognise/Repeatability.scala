@@ -57,7 +57,8 @@ object Repeatability {
     case _ => node.children.isEmpty
   }
 
-  private def ignoresOrder(expression: Expression): Boolean = !expression.exists {
+  /** Whether its aggregate and window functions give the same for any order of the rows, but for rounding. */
+  def ignoresOrder(expression: Expression): Boolean = !expression.exists {
     case WindowExpression(function, window) => !function.isInstanceOf[RankLike] && splitsTies(window.frameSpecification)
     case _: RankLike | _: Count | _: CountIf | _: BoolAnd | _: BoolOr | _: BitAggregate => false
     case extreme @ (_: Min | _: Max) => !hasOneSpelling(extreme)

@@ -23,9 +23,11 @@ private[spark] object PhysicalPlans extends AdaptiveSparkPlanHelper {
   }
 
   /** Whether any of the plan's rows come from one of our operators, in this stage or an earlier one. */
-  def readsOurOperators(plan: SparkPlan): Boolean = find(plan) {
-    case reused: ReusedExchangeExec => readsOurOperators(reused.child)
-    case _: EngineExec | _: SurvivorScanExec => true
-    case _ => false
+  def readsOurOperators(plan: SparkPlan): Boolean = reads(plan) { case _: EngineExec | _: SurvivorScanExec => true }
+
+  /** The same for any kind of operator. */
+  def reads(plan: SparkPlan)(isOfKind: PartialFunction[SparkPlan, Boolean]): Boolean = find(plan) {
+    case reused: ReusedExchangeExec => reads(reused.child)(isOfKind)
+    case operator => PartialFunction.cond(operator)(isOfKind)
   }.nonEmpty
 }

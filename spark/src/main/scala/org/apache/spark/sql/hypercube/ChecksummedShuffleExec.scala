@@ -1,0 +1,43 @@
+package org.apache.spark.sql.hypercube
+
+import org.apache.spark.ShuffleDependency
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.plans.physical.Partitioning
+import org.apache.spark.sql.execution.exchange.{ShuffleExchangeExec, ShuffleOrigin}
+import org.apache.spark.sql.execution.{SparkPlan, UnsafeRowSerializer}
+import org.apache.spark.sql.internal.SQLConf
+
+/**
+ * Spark's shuffle with its order-independent checksums of map outputs, which a setting would turn on for every shuffle
+ * of a session. It is a subclass so that all rules that know Spark's shuffle know this one.
+ */
+final class ChecksummedShuffleExec(
+    partitioning: Partitioning,
+    rows: SparkPlan,
+    cause: ShuffleOrigin,
+    partitionBytes: Option[Long])
+    extends ShuffleExchangeExec(partitioning, rows, cause, partitionBytes) {
+
+  @transient override lazy val shuffleDependency: ShuffleDependency[Int, InternalRow, InternalRow] = {
+    val input = inputRDD
+    val serializer = new UnsafeRowSerializer(child.output.size, longMetric("dataSize"))
+    val checking = conf.copy(SQLConf.SHUFFLE_CHECKSUM_MISMATCH_FULL_RETRY_ENABLED -> true)
+    SQLConf.withExistingConf(checking) {
+      ShuffleExchangeExec.prepareShuffleDependency(input, child.output, outputPartitioning, serializer, metrics)
+    }
+  }
+
+  override def canEqual(other: Any): Boolean = other.isInstanceOf[ChecksummedShuffleExec]
+
+  override def equals(other: Any): Boolean = canEqual(other) && super.equals(other)
+
+  override def hashCode: Int = super.hashCode
+
+  override protected def withNewChildInternal(other: SparkPlan): ShuffleExchangeExec =
+    ChecksummedShuffleExec.of(copy(child = other))
+}
+
+object ChecksummedShuffleExec {
+  def of(plain: ShuffleExchangeExec): ChecksummedShuffleExec =
+    new ChecksummedShuffleExec(plain.outputPartitioning, plain.child, plain.shuffleOrigin, plain.advisoryPartitionSize)
+}
