@@ -130,6 +130,7 @@ public final class BatchFuzzer {
 
     private Grammar grammarOf(long seed) {
         if (isLayered) return Grammar.LAYERED;
+        if (seed >= Cases.FIRST_RENAMING_SEED && seed % 2 == 1) return Grammar.RENAMING;
         return seed % NESTED_PERIOD == NESTED_PERIOD - 1 ? Grammar.NESTED : Grammar.BLOCKS;
     }
 
@@ -155,6 +156,7 @@ public final class BatchFuzzer {
     /** A night fails a query that cannot be announced, so that error is judged like any other. */
     private Callable<Verdict> announce(Engines engines, Case trial) {
         try {
+            engines.defineViews(trial.query());
             Hypercube.expect(engines.spark.sql(trial.query().sql()));
             return () -> hear(engines, trial);
         } catch (Exception | AssertionError error) {

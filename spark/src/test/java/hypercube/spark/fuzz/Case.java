@@ -85,7 +85,7 @@ record Case(Database database, Map<String, String> settings, Statement query) {
     String script() {
         var script = new StringBuilder();
         for (Table table : database.tables()) {
-            if (!query.sql().contains(table.name())) continue;
+            if (!query.reads(table)) continue;
             script.append("-- held as %s in %d partitions\n".formatted(table.storage(), table.partitions()));
             script.append("CREATE OR REPLACE TEMP VIEW %s AS %s;\n".formatted(table.name(), table.sql()));
         }
@@ -96,6 +96,7 @@ record Case(Database database, Map<String, String> settings, Statement query) {
     String statements() {
         var script = new StringBuilder();
         settings.forEach((name, value) -> script.append("SET %s = %s;\n".formatted(name, value)));
+        query.views().forEach((name, sql) -> script.append("CREATE TEMP VIEW %s AS %s;\n".formatted(name, sql)));
         if (query instanceof NestedQuery nested) script.append("-- run by %s\n".formatted(nested.action()));
         return script.append(query.sql()).append(";\n").toString();
     }

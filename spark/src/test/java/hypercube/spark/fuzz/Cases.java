@@ -14,6 +14,9 @@ final class Cases {
     /** One database in so many has the awkward types and single blocks. The others have nested queries. */
     static final int BLOCK_PERIOD = 4;
 
+    /** The seeds from this on draw {@link Grammar#RENAMING}, so that each earlier one still names the case that it did. */
+    static final int FIRST_RENAMING_SEED = 100_000_000;
+
     private static final int MOST_INNER_ROWS = Database.LARGEST_TABLE;
 
     private static final int MOST_RELATIVES = 9;
@@ -23,6 +26,8 @@ final class Cases {
         BLOCKS,
         /** Blocks in, under and beside SQL's other constructs. */
         NESTED,
+        /** The same with {@link Renamings}. */
+        RENAMING,
         /** Paths whose hops are layers of those constructs. It is drawn only in batches. */
         LAYERED
     }
@@ -33,7 +38,7 @@ final class Cases {
 
     /** @param number of the database, which serves the seeds from {@code number * SEEDS_PER_DATABASE} on */
     Cases(Engines engines, long number) {
-        this(engines, number % BLOCK_PERIOD == 0 ? Grammar.BLOCKS : Grammar.NESTED, new Dice(~number));
+        this(engines, grammarOf(number), new Dice(~number));
     }
 
     Cases(Engines engines, Grammar grammar, Dice dice) {
@@ -41,9 +46,14 @@ final class Cases {
         this.grammar = grammar;
         this.database = switch (grammar) {
             case BLOCKS -> Database.draw(dice);
-            case NESTED -> Database.drawPlain(dice);
+            case NESTED, RENAMING -> Database.drawPlain(dice);
             case LAYERED -> Payments.draw(dice);
         };
+    }
+
+    private static Grammar grammarOf(long number) {
+        if (number % BLOCK_PERIOD == 0) return Grammar.BLOCKS;
+        return number * SEEDS_PER_DATABASE < FIRST_RENAMING_SEED ? Grammar.NESTED : Grammar.RENAMING;
     }
 
     Database database() {
@@ -62,7 +72,7 @@ final class Cases {
         return new Case(
                 database,
                 settings,
-                grammar == Grammar.NESTED ? nestedQuery(dice) : block(dice, settings.containsKey(Case.ANSI)));
+                grammar == Grammar.BLOCKS ? block(dice, settings.containsKey(Case.ANSI)) : nestedQuery(dice));
     }
 
     /** Queries for one batch, over whichever part of the database is loaded. Blocks come in groups of one shape. */
@@ -72,7 +82,7 @@ final class Cases {
         }
         List<Statement> queries = new ArrayList<>();
         while (queries.size() < count) {
-            if (grammar == Grammar.NESTED) {
+            if (grammar != Grammar.BLOCKS) {
                 var query = nestedQuery(dice);
                 queries.add(new NestedQuery(query.syntax(), query.form(), Action.COLLECT));
                 continue;
@@ -119,7 +129,11 @@ final class Cases {
 
     private NestedQuery nestedQuery(Dice dice) {
         while (true) {
-            var query = NestedQuery.draw(dice, database, part -> isWorthwhile(dice, part.duckDb(), MOST_INNER_ROWS));
+            var query = NestedQuery.draw(
+                    dice,
+                    database,
+                    grammar == Grammar.RENAMING,
+                    part -> isWorthwhile(dice, part.duckDb(), MOST_INNER_ROWS));
             if (isWorthwhile(dice, "(" + query.withoutCut() + ")", Court.MOST_ROWS)) return query;
         }
     }

@@ -33,6 +33,7 @@ record Court(Engines engines) {
         try (var settings = engines.use(trial.settings())) {
             var check = Check.of(engines, trial.query());
             try {
+                engines.defineViews(trial.query());
                 if (trial.settings().containsKey(Case.SHARE)) {
                     expectAmongRelatives(trial.query().sql(), check);
                 }

@@ -9,10 +9,12 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.RowFactory;
@@ -36,6 +38,7 @@ final class Engines implements AutoCloseable {
     private final List<SparkSession> sessions;
     private final Path scratch = Files.createTempDirectory("fuzz");
     private final Map<String, Table> loaded = new HashMap<>();
+    private final Set<String> views = new HashSet<>();
 
     Engines(SparkSession shared) throws SQLException, IOException {
         spark = shared.newSession();
@@ -59,7 +62,17 @@ final class Engines implements AutoCloseable {
         return () -> {
             sessions.forEach(session -> settings.keySet().forEach(session.conf()::unset));
             set(Case.ZONE, "UTC");
+            views.forEach(this::drop);
+            views.clear();
         };
+    }
+
+    /** A view keeps the settings that it was made under, so it lasts only as long as they do. */
+    void defineViews(Statement query) {
+        query.views().forEach((name, sql) -> {
+            if (views.add(name))
+                sessions.forEach(session -> session.sql("CREATE TEMP VIEW %s AS %s".formatted(name, sql)));
+        });
     }
 
     private void set(String setting, String value) {

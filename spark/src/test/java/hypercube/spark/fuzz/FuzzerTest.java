@@ -30,6 +30,16 @@ class FuzzerTest {
     }
 
     @Test
+    void soDoQueriesThatRenameColumnsAndSubplans() throws Exception {
+        var tally = Fuzzer.run(
+                LocalSpark.session(), Cases.FIRST_RENAMING_SEED + Cases.SEEDS_PER_DATABASE, 140, LocalSpark.CORES);
+        assertEquals(List.of(), tally.objections());
+        for (String construct : List.of("USING", "NATURAL", "view_", "t.a, t.a AS b")) {
+            assertTrue(tally.of("with " + construct) > 0, construct);
+        }
+    }
+
+    @Test
     void soTheyDoOnThreeExecutorsOfTwoCores() throws Exception {
         try (var cluster = Fuzzer.cluster(3, 2)) {
             assertEquals(

@@ -44,6 +44,10 @@ final class NestedCheck implements Check {
             "GROUPING SETS",
             "LIMIT",
             "OFFSET",
+            "USING",
+            "NATURAL",
+            "view_",
+            "t.a, t.a AS b",
             "AS BIGINT");
 
     /** A digit that something is compared with. */

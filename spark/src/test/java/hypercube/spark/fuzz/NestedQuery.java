@@ -5,6 +5,7 @@ import static hypercube.spark.fuzz.Syntax.optional;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -30,8 +31,8 @@ record NestedQuery(Syntax syntax, Form form, Action action) implements Statement
     /** Where DuckDB's text can be told how to break the ties. */
     private static final String TIES = "/* ties */";
 
-    static NestedQuery draw(Dice dice, Database database, Predicate<Syntax> worthwhile) {
-        var relations = new Relations(dice, database, worthwhile, DEPTH);
+    static NestedQuery draw(Dice dice, Database database, boolean renames, Predicate<Syntax> worthwhile) {
+        var relations = new Relations(dice, database, renames, worthwhile, DEPTH);
         if (dice.chance(0.12)) return new NestedQuery(tied(relations), Form.TIED, Action.COLLECT);
         var select = switch (dice.between(0, 9)) {
             case 0, 1 -> stars(relations);
@@ -51,6 +52,11 @@ record NestedQuery(Syntax syntax, Form form, Action action) implements Statement
     @Override
     public String sql() {
         return syntax.spark();
+    }
+
+    @Override
+    public Map<String, String> views() {
+        return syntax.views();
     }
 
     NestedQuery withSyntax(Syntax syntax) {
@@ -113,6 +119,7 @@ record NestedQuery(Syntax syntax, Form form, Action action) implements Statement
         var id = from.anyAlias() + ".id";
         var column = relations.expressions().column(from.anyAlias());
         var joined = Syntax.of("SELECT $, $ AS v $", id, column, from.syntax());
+        if (relations.renames() && dice.chance(0.5)) return tiedAboveAUnion(relations, joined);
         var some = firstThroughTies(relations, dice.magnitude(2, 12));
         var rows = switch (dice.between(0, 5)) {
             case 0, 1 -> Syntax.of("$ AND $ IN (SELECT id FROM ($) u)", joined, id, some);
@@ -132,6 +139,25 @@ record NestedQuery(Syntax syntax, Form form, Action action) implements Statement
                         firstThroughTies(relations, 1));
         };
         return dice.chance(0.5) ? rows : Syntax.of("SELECT id, count(*), max(v) FROM ($) g GROUP BY id", rows);
+    }
+
+    /** Spark copies the subquery into each branch, and both must have the same ids. */
+    private static Syntax tiedAboveAUnion(Relations relations, Syntax joined) {
+        var dice = relations.dice();
+        int count = dice.chance(0.3) ? 1 : dice.magnitude(2, 12);
+        var some = Syntax.inDialects(
+                count == 1
+                        ? "SELECT max_by(id, coalesce(tag, -1)) AS id FROM $ u HAVING $ > 0"
+                        : "SELECT id FROM (SELECT id, row_number() OVER (ORDER BY tag DESC) AS n FROM $ u) u WHERE n <= $",
+                "SELECT id FROM $ u ORDER BY tag DESC, " + TIES + " id LIMIT $",
+                relations.table().spark(),
+                count);
+        return Syntax.of(
+                "SELECT * FROM ($\nUNION ALL $ AND $) j WHERE j.id IN ($)",
+                joined,
+                joined,
+                relations.expressions().filter("t0"),
+                some);
     }
 
     /** Some ids, each once, with their tags. */

@@ -12,10 +12,11 @@ import java.util.stream.Stream;
  * Draws relations for a {@link NestedQuery}. Each has a table's columns, and perhaps others or some of them twice, so
  * any construct can be the input of any other. Each has one right answer.
  *
+ * @param renames whether {@link Renamings} are drawn too
  * @param worthwhile whether a relation has neither too many rows nor, as a rule, none
  * @param depth how many constructs may still be nested
  */
-record Relations(Dice dice, Database database, Predicate<Syntax> worthwhile, int depth) {
+record Relations(Dice dice, Database database, boolean renames, Predicate<Syntax> worthwhile, int depth) {
     private static final int MOST_DRAWS = 20;
 
     Syntax table() {
@@ -24,6 +25,7 @@ record Relations(Dice dice, Database database, Predicate<Syntax> worthwhile, int
 
     /** Most often a table, which keeps queries cheap. */
     Syntax any() {
+        if (renames && dice.chance(0.2)) return new Renamings(this).underTwoNames(table());
         if (depth <= 0 || dice.chance(0.65)) return table();
         var inner = inner();
         return steered(() -> dice.chance(0.2) ? inner.block(inner::any) : inner.over(inner.any()));
@@ -35,19 +37,20 @@ record Relations(Dice dice, Database database, Predicate<Syntax> worthwhile, int
     }
 
     Relations inner() {
-        return new Relations(dice, database, worthwhile, depth - 1);
+        return new Relations(dice, database, renames, worthwhile, depth - 1);
     }
 
     Expressions expressions() {
         return new Expressions(dice, database);
     }
 
-    private Syntax block(Supplier<Syntax> inputs) {
+    Syntax block(Supplier<Syntax> inputs) {
         var from = FromClause.draw(this, inputs, "t");
         return subquery("SELECT $\n$", selectList(from::anyAlias), from.syntax());
     }
 
     private Syntax over(Syntax input) {
+        if (renames && dice.chance(0.6)) return new Renamings(this).over(input);
         return switch (dice.between(0, 14)) {
             case 0, 1, 2 -> subquery("SELECT $ FROM $ t$", selectList(() -> "t"), input, filter());
             case 3 -> subquery("SELECT * FROM $ t WHERE $", input, new Subqueries(this).condition("t"));
@@ -98,7 +101,7 @@ record Relations(Dice dice, Database database, Predicate<Syntax> worthwhile, int
                 dice.chance(0.15) ? optional(" OFFSET " + dice.between(1, 3)) : Syntax.NOTHING);
     }
 
-    private Syntax setOperation(Syntax left, Syntax right) {
+    Syntax setOperation(Syntax left, Syntax right) {
         var operator =
                 dice.pick("UNION ALL", "UNION ALL", "UNION", "INTERSECT", "INTERSECT ALL", "EXCEPT", "EXCEPT ALL");
         var side = "SELECT " + columns("t") + " FROM $ t$";

@@ -65,7 +65,7 @@ final class Shrinker {
     private void shrinkTables() {
         for (int i = 0; i < smallest.database().tables().size(); i++) {
             int index = i;
-            if (!smallest.query().sql().contains(table(index).name())) continue;
+            if (!smallest.query().reads(table(index))) continue;
             adopt(with(index, table(index).withStorage(Storage.RDD, 1)));
             thin(table(index).rows(), 1, rows -> with(index, table(index).withRows(rows)));
         }

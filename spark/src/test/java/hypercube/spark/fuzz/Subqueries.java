@@ -32,7 +32,8 @@ record Subqueries(Relations relations) {
     /** A relation that depends on the outer row. */
     Syntax lateral(String outer) {
         var dice = relations.dice();
-        var rest = Syntax.of("$$", from(), correlation(outer));
+        var rest = Syntax.of(
+                "$$", relations.renames() && dice.chance(0.6) ? firstRows(outer) : from(), correlation(outer));
         return switch (dice.between(0, 3)) {
             case 0 ->
                 Syntax.of(
@@ -48,6 +49,17 @@ record Subqueries(Relations relations) {
                         rest);
             default -> Syntax.of("(SELECT $ $)", dice.pick("u0.*", Expressions.columns("u0")), rest);
         };
+    }
+
+    /** As {@link #from}, for the first rows that meet a condition on the outer row. */
+    private Syntax firstRows(String outer) {
+        return Syntax.of(
+                "FROM (SELECT $ $$ ORDER BY $ LIMIT $) u0 WHERE TRUE",
+                Expressions.columns("u0"),
+                from(),
+                correlation(outer),
+                relations.expressions().totalOrder("u0"),
+                relations.dice().between(2, 6));
     }
 
     private Syntax number(Syntax correlation) {
@@ -66,7 +78,7 @@ record Subqueries(Relations relations) {
     /** One input or a block. It has the alias u0, and ends in a WHERE. */
     private Syntax from() {
         var inner = relations.inner();
-        var flat = new Relations(inner.dice(), inner.database(), inner.worthwhile(), 0);
+        var flat = new Relations(inner.dice(), inner.database(), inner.renames(), inner.worthwhile(), 0);
         return relations.dice().chance(0.5)
                 ? Syntax.of("FROM $ u0 WHERE TRUE", inner.any())
                 : FromClause.draw(flat, inner::any, "u").syntax();

@@ -1,8 +1,13 @@
 package hypercube.spark.fuzz;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -16,6 +21,8 @@ record Syntax(Kind kind, String sparkTemplate, String duckDbTemplate, List<Synta
     enum Kind {
         /** It has at least a table's columns, so any other relation may take its place. */
         RELATION,
+        /** A relation that Spark reads through a temporary view, and DuckDB in place. Its one part is the view's query. */
+        VIEW,
         /** The query has as well-defined an answer without it. */
         OPTIONAL,
         REQUIRED
@@ -45,16 +52,32 @@ record Syntax(Kind kind, String sparkTemplate, String duckDbTemplate, List<Synta
         return of("(" + template + ")", parts).as(Kind.RELATION);
     }
 
+    static Syntax view(String template, Object... parts) {
+        return of("($)", of(template, parts)).as(Kind.VIEW);
+    }
+
     static Syntax concat(List<Syntax> parts) {
         return of(String.join("", Collections.nCopies(parts.size(), "$")), parts.toArray());
     }
 
     String spark() {
-        return write(Syntax::sparkTemplate);
+        if (kind != Kind.VIEW) return write(sparkTemplate, Syntax::spark);
+        return "view_"
+                + UUID.nameUUIDFromBytes(parts.get(0).spark().getBytes(UTF_8))
+                        .toString()
+                        .replace("-", "");
+    }
+
+    /** The queries of the views that Spark's text needs, by name. Each comes after those that it reads. */
+    Map<String, String> views() {
+        var views = new LinkedHashMap<String, String>();
+        parts.forEach(part -> views.putAll(part.views()));
+        if (kind == Kind.VIEW) views.put(spark(), parts.get(0).spark());
+        return views;
     }
 
     String duckDb() {
-        return write(Syntax::duckDbTemplate);
+        return write(duckDbTemplate, Syntax::duckDb);
     }
 
     /** The same tree with each piece of its text changed. */
@@ -66,7 +89,7 @@ record Syntax(Kind kind, String sparkTemplate, String duckDbTemplate, List<Synta
     /** The trees that differ from this by one omission, the largest omissions first. Some of them are not valid SQL. */
     Stream<Syntax> smaller() {
         var here = switch (kind) {
-            case RELATION -> parts.stream().flatMap(Syntax::relations);
+            case RELATION, VIEW -> parts.stream().flatMap(Syntax::relations);
             case OPTIONAL -> Stream.of(NOTHING);
             case REQUIRED -> Stream.<Syntax>empty();
         };
@@ -79,7 +102,7 @@ record Syntax(Kind kind, String sparkTemplate, String duckDbTemplate, List<Synta
     /** The relations in this tree, the innermost first. */
     private Stream<Syntax> relations() {
         var below = parts.stream().flatMap(Syntax::relations);
-        return kind == Kind.RELATION ? Stream.concat(below, Stream.of(this)) : below;
+        return kind == Kind.RELATION || kind == Kind.VIEW ? Stream.concat(below, Stream.of(this)) : below;
     }
 
     private Syntax as(Kind kind) {
@@ -92,11 +115,11 @@ record Syntax(Kind kind, String sparkTemplate, String duckDbTemplate, List<Synta
         return new Syntax(kind, sparkTemplate, duckDbTemplate, changed);
     }
 
-    private String write(Function<Syntax, String> dialect) {
-        var pieces = dialect.apply(this).split("\\$", -1);
+    private String write(String template, Function<Syntax, String> dialect) {
+        var pieces = template.split("\\$", -1);
         var text = new StringBuilder(pieces[0]);
         for (int i = 0; i < parts.size(); i++) {
-            text.append(parts.get(i).write(dialect)).append(pieces[i + 1]);
+            text.append(dialect.apply(parts.get(i))).append(pieces[i + 1]);
         }
         return text.toString();
     }
