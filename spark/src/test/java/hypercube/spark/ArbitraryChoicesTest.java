@@ -207,14 +207,18 @@ class ArbitraryChoicesTest {
 
     /** No join of ours lies below. A value that no seed decides makes Spark run the reducers again. */
     @ParameterizedTest
-    @ValueSource(strings = {"rand()", "roll()"})
-    void soDoThoseThatComeFromAShuffleOfSparks(String salt) {
+    @ValueSource(
+            strings = {
+                "SELECT id, rand() AS salt FROM (SELECT /*+ REPARTITION(24, id) */ id FROM acc)",
+                "SELECT id, roll() AS salt FROM (SELECT /*+ REPARTITION(24, id) */ id FROM acc)",
+                "SELECT id % 200000 AS id, sum(1 / (id + 1)) AS salt FROM range(0, 1600000, 1, 8) GROUP BY 1"
+            })
+    void soDoThoseThatComeFromAShuffleOfSparks(String salted) {
         UDF0<Double> roll = () -> ThreadLocalRandom.current().nextDouble();
         spark.udf().register("roll", udf(roll, DataTypes.DoubleType).asNondeterministic());
         assertEachIdOnceThoughAnExecutorDies("""
                 SELECT if(spark_partition_id() < 40, id, crash_once(id)) AS id
-                FROM (SELECT /*+ REPARTITION(64, salt) */ *
-                      FROM (SELECT id, %s AS salt FROM (SELECT /*+ REPARTITION(24, id) */ id FROM acc)))""".formatted(salt));
+                FROM (SELECT /*+ REPARTITION(64, salt) */ * FROM (%s))""".formatted(salted));
     }
 
     private static void assertEachIdOnceThoughAnExecutorDies(String ids) {

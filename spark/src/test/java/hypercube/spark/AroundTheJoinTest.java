@@ -125,7 +125,7 @@ class AroundTheJoinTest {
         spark.sql("CREATE TEMP VIEW hinted AS SELECT /*+ BROADCAST(a) */ src, monotonically_increasing_id() AS n"
                 + " FROM transfers JOIN accounts a ON account_id = src");
         var analysed = spark.sql(query).queryExecution().analyzed();
-        var plans = Stream.of(LocalSpark.stockSession(spark), spark)
+        var plans = Stream.of(LocalSpark.stockSession(spark), LocalSpark.sessionWithoutFixes(spark))
                 .map(session -> session.sessionState().executePlan(analysed, CommandExecutionMode.SKIP()))
                 .map(planned ->
                         (planned.optimizedPlan() + "\n" + planned.executedPlan()).replaceAll("(#|id=)\\d+", "$1"))

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +90,25 @@ class SparkFixesTest {
                 })
                 .toList();
         assertEquals(answers.get(0), answers.get(1));
+    }
+
+    /** A loss may fail a query whose shuffles have checksums, so an ordinary one must have none. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            true;  SELECT /*+ REPARTITION(3, id) */ * FROM (SELECT id FROM range(0, 99, 1, 2) LIMIT 9)
+            true;  SELECT v, count(*) FROM (SELECT any_value(id) + 1 AS v FROM range(0, 99, 1, 2) GROUP BY id % 7) GROUP BY v
+            true;  SELECT id % 7, sum(id / 3) AS total FROM range(0, 99, 1, 2) GROUP BY 1 ORDER BY total
+            true;  SELECT DISTINCT * FROM (SELECT 1 UNION ALL SELECT explode(slice(collect_list(id), 1, 3)) FROM range(0, 99, 1, 2))
+            false; SELECT id % 7 AS k, sum(id / 3), any_value(id) FROM range(0, 99, 1, 2) GROUP BY k ORDER BY k
+            false; SELECT id % 7, sum(id) AS total FROM range(0, 99, 1, 2) GROUP BY 1 ORDER BY total, rand()
+            """)
+    void onlyShufflesThatMayComeOutOtherwiseHaveChecksums(boolean hasChecksums, String query) {
+        fixed.conf().set("spark.sql.adaptive.enabled", false);
+        var plan = fixed.sql(query).queryExecution().executedPlan();
+        assertEquals(
+                hasChecksums,
+                plan.exists(node -> node instanceof ShuffleExchangeExec exchange
+                        && exchange.shuffleDependency().checksumMismatchFullRetryEnabled()));
     }
 
     @Test
