@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import socket
 import sys
 import tempfile
 import time
@@ -44,6 +45,12 @@ class EmptyDisks(OnACluster):
         self.assertEqual((1, 1, 1), (estimate["version"], report["version"], report["shuffle_rounds"]))
         self.assertLessEqual(report["shuffled_rows"], 1.5 * estimate["estimated_rows"])
         self.assertEqual(4, len(self.cluster.processes(role="executor")))
+
+    def test_unfinished_requests_do_not_silence_a_supervisor(self):
+        for node in self.cluster.processes(role="node"):
+            for _ in range(100):
+                self.enterContext(socket.create_connection((node["address"], 7070))).sendall(b"GET /report HT")
+        self.assertEqual([], [problem for problem in self.cluster.run("status")["problems"] if "supervisor" in problem])
 
     def test_each_machine_in_turn_is_killed_and_wiped(self):
         for machine in ("m1", "m2", "m3", "m4"):

@@ -1,8 +1,10 @@
 package hypercube.cluster.node;
 
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpServer;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.daemon.GatewayDaemon;
 import hypercube.cluster.daemon.MasterDaemon;
@@ -16,6 +18,8 @@ import hypercube.cluster.spec.ClusterUsageException;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Port;
 import hypercube.gateway.heartbeat.HostProbe;
+import hypercube.gateway.http.HttpAnswer;
+import hypercube.gateway.http.SmallHttpServer;
 import hypercube.gateway.quarantine.SupervisorClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,36 +28,30 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Answers {@link NodeStatusClient}. It tells how things are, and takes just one command: to create a new cluster on
  * empty disks.
  */
 final class NodeStatusServer {
-    private static final int THREADS = 8;
-    private static final int BACKLOG = 4096;
-
     private final NodeContext context;
     private final Map<DaemonRole, DaemonSupervisor> daemons;
-    private final HttpServer server;
+    private final SmallHttpServer server;
     private final byte[] password;
+    /** By method and path, which ends with a slash if an argument follows. */
+    private final Map<String, Route> routes = new ConcurrentHashMap<>();
 
-    private NodeStatusServer(NodeContext context, Map<DaemonRole, DaemonSupervisor> daemons, HttpServer server) {
+    private NodeStatusServer(NodeContext context, Map<DaemonRole, DaemonSupervisor> daemons, InetSocketAddress address)
+            throws IOException {
         this.context = context;
         this.daemons = daemons;
-        this.server = server;
         this.password = NodeStatusClient.password(context.spec()).getBytes(UTF_8);
+        this.server = new SmallHttpServer(address, context.spec().patience(), this::route);
     }
 
     static NodeStatusServer bind(NodeContext context, Map<DaemonRole, DaemonSupervisor> daemons) {
-        System.setProperty("sun.net.httpserver.nodelay", "true");
-        // A caller that freezes in mid-request must not keep a thread.
-        System.setProperty(
-                "sun.net.httpserver.maxReqTime",
-                Long.toString(context.spec().patience().toSeconds()));
         var address = new InetSocketAddress(
                 context.machine().address(), context.spec().port(Port.NODE));
         var other =
@@ -67,7 +65,7 @@ final class NodeStatusServer {
                     context.machine().address(), address.getAddress().getHostAddress());
         }
         try {
-            return new NodeStatusServer(context, daemons, HttpServer.create(address, BACKLOG));
+            return new NodeStatusServer(context, daemons, address);
         } catch (IOException refused) {
             throw ClusterUsageException.of(
                     "cannot listen on %s (%s). Is this machine %s, and is its node not running already?",
@@ -96,7 +94,6 @@ final class NodeStatusServer {
                         fingerprint -> gateway.quarantined(fingerprint).orElse(null));
             }
         });
-        server.setExecutor(Executors.newFixedThreadPool(THREADS));
         server.start();
     }
 
@@ -142,8 +139,12 @@ final class NodeStatusServer {
         return true;
     }
 
+    private interface Route {
+        HttpAnswer about(String argument) throws Exception;
+    }
+
     private interface Response {
-        Object about(String restOfPath) throws Exception;
+        Object about(String argument) throws Exception;
     }
 
     private void answer(String method, String path, Callable<Object> answer) {
@@ -151,22 +152,20 @@ final class NodeStatusServer {
     }
 
     private void answer(String method, String path, Response answer) {
-        server.createContext("/" + path, exchange -> {
-            try (exchange) {
-                var shown =
-                        Objects.toString(exchange.getRequestHeaders().getFirst(NodeStatusClient.PASSWORD_HEADER), "");
-                if (!MessageDigest.isEqual(password, shown.getBytes(UTF_8))
-                        || !exchange.getRequestMethod().equals(method)) {
-                    exchange.sendResponseHeaders(403, -1);
-                    return;
-                }
-                var rest = exchange.getRequestURI().getPath().substring(1 + path.length());
-                var body = HttpRequests.JSON.writeValueAsBytes(answer.about(rest));
-                exchange.sendResponseHeaders(200, body.length);
-                exchange.getResponseBody().write(body);
-            } catch (Exception failure) {
-                throw new IOException(failure);
-            }
-        });
+        routes.put(
+                method + " /" + path,
+                argument -> new HttpAnswer.Text(
+                        HTTP_OK, "application/json", HttpRequests.JSON.writeValueAsString(answer.about(argument))));
+    }
+
+    private HttpAnswer route(SmallHttpServer.Request request) throws Exception {
+        var shown = request.header().apply(NodeStatusClient.PASSWORD_HEADER);
+        if (!MessageDigest.isEqual(password, shown.getBytes(UTF_8))) {
+            return HttpAnswer.empty(HTTP_FORBIDDEN);
+        }
+        var asked = request.method() + " " + request.path();
+        int split = routes.containsKey(asked) ? asked.length() : asked.lastIndexOf('/') + 1;
+        var route = routes.get(asked.substring(0, split));
+        return route == null ? HttpAnswer.empty(HTTP_NOT_FOUND) : route.about(asked.substring(split));
     }
 }
