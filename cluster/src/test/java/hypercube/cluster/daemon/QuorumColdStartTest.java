@@ -2,6 +2,7 @@ package hypercube.cluster.daemon;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.cluster.report.DaemonHealth;
@@ -77,5 +78,29 @@ class QuorumColdStartTest {
     @Test
     void nobodyJoinsARunningMajorityExceptThroughItsLeader() {
         assertEquals(-1, startsAfter(member("a", 5), running(member("b", 9)), running(member("c", 1))));
+    }
+
+    @Test
+    void theGraceBeginsWhenAMemberGoesMissing() throws NotReadyException {
+        var rule = new QuorumColdStart(3, GRACE);
+        var old = member("a", 1);
+        var best = running(member("b", 9));
+        var lagging = running(member("c", 5));
+        long missingSince = 30;
+        for (long second = 0; second < missingSince + GRACE.toSeconds(); second++) {
+            var others = second < missingSince ? List.of(best, lagging) : List.of(lagging);
+            long now = Duration.ofSeconds(second).toNanos();
+            assertThrows(NotReadyException.class, () -> rule.admit(old, others, now), "in second " + second);
+        }
+        rule.admit(old, List.of(lagging), GRACE.plusSeconds(missingSince).toNanos());
+    }
+
+    @Test
+    void aLaggingMemberThatStillRunsIsJoinedOnlyByTheBest() {
+        var lagging = running(member("a", 1));
+        var old = member("b", 5);
+        var best = member("c", 9);
+        assertEquals(-1, startsAfter(old, lagging, best));
+        assertEquals(0, startsAfter(best, lagging, old));
     }
 }
