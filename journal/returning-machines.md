@@ -25,7 +25,7 @@ vote concerns only new segments. An empty one is given the cluster's `VERSION` f
 ZooKeeper throws its data away and takes the leader's. A NameNode takes the leader's image.
 
 **Without a leader**, the supervisors compare disks by epoch, segment and bytes written, and only the two most advanced start
-(`QuorumColdStart`). Whatever the third holds, they hold too. It then joins as above. If one coordinator does not answer, the other two
+(`QuorumColdStart`). They hold the end of the log, and [copy any earlier segment](bug-one-old-disk-stops-the-cluster.md) that only the third has. It then joins as above. If one coordinator does not answer, the other two
 wait 20 s and go on. That is the one gap that we know of: an old disk, a lagging one and an absent one, all at once. We took it
 over a cluster that cannot start after a power loss has killed one machine.
 

@@ -101,6 +101,25 @@ class FullRestarts(OnACluster):
         self.cluster.up()
         self.read()
 
+    def test_journals_start_although_only_the_one_that_waits_can_serve_a_segment(self):
+        """m1 missed the segment's end, and m2 has an open copy beside a torn one. Ties are broken by name, so these start."""
+        folders = [self.cluster.disk(machine) / "journal/hypercube/current" for machine in ("m1", "m2", "m3")]
+        first = f"edits_{1:019}-*"
+        self.cluster.wait_until(lambda: all(any(folder.glob(first)) for folder in folders))
+        self.cluster.run("down")
+        missed, torn, intact = (next(folder.glob(first)) for folder in folders)
+        edits = intact.read_bytes()
+        for folder in folders[:2]:
+            (folder / f"edits_inprogress_{1:019}").write_bytes(edits[:25])  # The header, and the first edit.
+        missed.unlink()
+        torn.write_bytes(edits[:100])
+
+        self.cluster.up()
+        self.read()
+        for folder in folders:
+            self.assertEqual([intact.name], [file.name for file in folder.glob(f"edits_*{1:019}*") if not file.suffix])
+            self.assertEqual(edits.rstrip(b"\xff"), (folder / intact.name).read_bytes().rstrip(b"\xff"))
+
     def test_only_the_operator_formats_and_only_empty_disks(self):
         file = self.cluster.folder / "home" / "cluster.conf"
         self.assertEqual("BAD_OPTION", self.cluster.run("format", "--config", file, check=False)["error"]["code"])

@@ -3,30 +3,38 @@ package hypercube.cluster.daemon;
 import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.LogSegment;
 import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.report.QuorumMember;
 import hypercube.cluster.report.ReplicaPosition;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Port;
+import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * A returning journal may have forgotten what it acknowledged, so it starts only when that can no longer matter: after
  * the NameNode has finished a segment of the log without it. Then a majority of the others holds every earlier change,
- * and this journal votes only on later ones. It copies the finished segments by itself.
+ * and this journal votes only on later ones. It copies the finished segments by itself, and
+ * {@link JournalRepair} sees to it that it can serve them.
  */
 public final class JournalDaemon implements Daemon {
     private final NodeContext context;
+    private final NodeStatusClient statusClient;
     private final HdfsEditLog log;
     private final QuorumView quorum;
     private final JournalDirectory disk;
     private volatile boolean founding;
+    private JournalRepair repair;
     private List<ReplicaPosition> othersLastTime = List.of();
 
     public JournalDaemon(NodeContext context, NodeStatusClient statusClient) {
         this.context = context;
+        this.statusClient = statusClient;
         this.log = new HdfsEditLog(context, statusClient);
         this.quorum = new QuorumView(context, DaemonRole.JOURNAL, statusClient);
         this.disk = JournalDirectory.of(context);
@@ -51,6 +59,8 @@ public final class JournalDaemon implements Daemon {
                         .identity());
             }
         }
+        repair = new JournalRepair(disk);
+        repair.setStaleAside();
         return new JvmCommand(context, DaemonRole.JOURNAL).of("org.apache.hadoop.hdfs.qjournal.server.JournalNode");
     }
 
@@ -67,9 +77,26 @@ public final class JournalDaemon implements Daemon {
         }
         founding = false;
         var earlier = othersLastTime;
-        othersLastTime = replicas(quorum.others());
-        if (earlier.stream().anyMatch(other -> ReplicaPosition.BY_PROGRESS.compare(own.get(), other) < 0)) {
+        var others = quorum.others();
+        othersLastTime = replicas(others);
+        // The syncer copies only from running journals, and after a cold start a waiting one may have the only copy.
+        if (!repair.damaged().isEmpty()
+                || own.get().unbrokenSince() > 1 && !statusClient.haveLeader(DaemonRole.NAMENODE)) {
+            copySegments(others);
+        }
+        // This comes after the reading of the position, so that every segment which counts there can be served.
+        repair.setStaleAside();
+        var damaged = repair.damaged();
+        boolean behind = earlier.stream().anyMatch(other -> ReplicaPosition.BY_PROGRESS.compare(own.get(), other) < 0);
+        if (behind) {
             log.finishSegment();
+        }
+        if (!damaged.isEmpty()) {
+            return DaemonHealth.of(
+                    DaemonHealth.State.JOINING,
+                    disk.file(damaged.get(0)) + " is damaged, and no other coordinator has given an intact copy");
+        }
+        if (behind) {
             return DaemonHealth.of(DaemonHealth.State.MENDING, "it is behind the others");
         }
         boolean complete = othersLastTime.stream()
@@ -83,6 +110,30 @@ public final class JournalDaemon implements Daemon {
     @Override
     public Optional<ReplicaPosition> replica() throws IOException {
         return disk.replica();
+    }
+
+    /** The finished segments on its disk. Any thread may ask. */
+    public List<LogSegment> segments() throws IOException {
+        return disk.finishedSegments();
+    }
+
+    /** The file of the finished segment that begins with a transaction. Any thread may ask. */
+    public Path segmentFile(long first) throws IOException {
+        return segments().stream()
+                .filter(segment -> segment.first() == first)
+                .findAny()
+                .map(disk::file)
+                .orElseThrow(() -> new FileNotFoundException("no finished segment begins at " + first));
+    }
+
+    private void copySegments(List<QuorumMember> others) {
+        for (var other : others) {
+            try {
+                repair.copyFrom(new RemoteJournal(statusClient, context.spec().machine(other.machine())));
+            } catch (IOException failure) {
+                System.err.printf("%s could not copy segments from %s: %s%n", Instant.now(), other.machine(), failure);
+            }
+        }
     }
 
     private static List<ReplicaPosition> replicas(List<QuorumMember> members) {

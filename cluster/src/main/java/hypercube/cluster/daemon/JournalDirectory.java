@@ -2,6 +2,7 @@ package hypercube.cluster.daemon;
 
 import hypercube.cluster.config.HdfsSettings;
 import hypercube.cluster.config.NodeContext;
+import hypercube.cluster.report.LogSegment;
 import hypercube.cluster.report.ReplicaPosition;
 import hypercube.cluster.spec.DaemonRole;
 import java.io.IOException;
@@ -9,7 +10,10 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.FileUtils;
 
@@ -30,18 +34,13 @@ record JournalDirectory(Path folder) {
         }
         var startsByNext = new HashMap<Long, Long>();
         long segment = 0;
-        try (var files = Files.newDirectoryStream(current())) {
-            for (var file : files) {
-                var finished = FINISHED.matcher(file.getFileName().toString());
-                var open = OPEN.matcher(file.getFileName().toString());
-                if (finished.matches()) {
-                    long next = Long.parseLong(finished.group(2)) + 1;
-                    startsByNext.put(next, Long.parseLong(finished.group(1)));
-                    segment = Math.max(segment, next);
-                } else if (open.matches()) {
-                    segment = Math.max(segment, Long.parseLong(open.group(1)));
-                }
-            }
+        // The open ones are listed first, so that a segment which is finished meanwhile is not missed.
+        for (long first : openSegments()) {
+            segment = Math.max(segment, first);
+        }
+        for (var finished : finishedSegments()) {
+            startsByNext.put(finished.last() + 1, finished.first());
+            segment = Math.max(segment, finished.last() + 1);
         }
         long unbrokenSince = segment;
         while (startsByNext.containsKey(unbrokenSince)) {
@@ -50,9 +49,28 @@ record JournalDirectory(Path folder) {
         return Optional.of(new ReplicaPosition(
                 NumberFile.read(current().resolve("last-writer-epoch")),
                 segment,
-                writtenBytes(current().resolve("edits_inprogress_%019d".formatted(segment))),
+                writtenBytes(openFile(segment)),
                 unbrokenSince,
                 Files.readString(version)));
+    }
+
+    List<LogSegment> finishedSegments() throws IOException {
+        return named(FINISHED).stream()
+                .map(name -> new LogSegment(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+                .toList();
+    }
+
+    /** The first transaction of each segment that has been begun here and not finished. */
+    List<Long> openSegments() throws IOException {
+        return named(OPEN).stream().map(name -> Long.parseLong(name.group(1))).toList();
+    }
+
+    Path file(LogSegment segment) {
+        return current().resolve(String.format(Locale.ROOT, "edits_%019d-%019d", segment.first(), segment.last()));
+    }
+
+    Path openFile(long first) {
+        return current().resolve(String.format(Locale.ROOT, "edits_inprogress_%019d", first));
     }
 
     /** Makes this an empty journal of the cluster that {@code identity} names. */
@@ -65,6 +83,17 @@ record JournalDirectory(Path folder) {
 
     private Path current() {
         return folder.resolve("current");
+    }
+
+    private List<Matcher> named(Pattern pattern) throws IOException {
+        if (!Files.isDirectory(current())) {
+            return List.of();
+        }
+        try (var files = Files.list(current())) {
+            return files.map(file -> pattern.matcher(file.getFileName().toString()))
+                    .filter(Matcher::matches)
+                    .toList();
+        }
     }
 
     /** An open segment is allocated ahead, and all journals write the same bytes to it. */

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.daemon.GatewayDaemon;
+import hypercube.cluster.daemon.JournalDaemon;
 import hypercube.cluster.daemon.MasterDaemon;
 import hypercube.cluster.report.DaemonHealth;
 import hypercube.cluster.report.HttpRequests;
@@ -87,6 +88,10 @@ final class NodeStatusServer {
                         "GET",
                         "enrolment/",
                         name -> master.enrolment(context.spec().machine(name)).orElse(null));
+            } else if (supervisor.daemon() instanceof JournalDaemon journal) {
+                answer("GET", "segments", journal::segments);
+                routes.put(
+                        "GET /segment/", first -> new HttpAnswer.Download(journal.segmentFile(Long.parseLong(first))));
             } else if (supervisor.daemon() instanceof GatewayDaemon gateway) {
                 answer(
                         "GET",

@@ -5,9 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URL;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Map;
 
@@ -29,6 +33,18 @@ public record HttpRequests(Duration timeout, Map<String, String> headers) {
     }
 
     public byte[] send(String method, String url) throws IOException {
+        try (var body = open(method, url)) {
+            return body.readAllBytes();
+        }
+    }
+
+    void download(String url, Path target) throws IOException {
+        try (var body = open("GET", url)) {
+            Files.copy(body, target, StandardCopyOption.REPLACE_EXISTING);
+        }
+    }
+
+    private InputStream open(String method, String url) throws IOException {
         var connection = (HttpURLConnection) new URL("http://" + url).openConnection(Proxy.NO_PROXY);
         connection.setRequestMethod(method);
         connection.setInstanceFollowRedirects(false);
@@ -41,8 +57,6 @@ public record HttpRequests(Duration timeout, Map<String, String> headers) {
                         reason == null ? url + " is unavailable" : new String(reason.readAllBytes(), UTF_8).strip());
             }
         }
-        try (var body = connection.getInputStream()) {
-            return body.readAllBytes();
-        }
+        return connection.getInputStream();
     }
 }

@@ -6,6 +6,7 @@ import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
 import hypercube.gateway.quarantine.SupervisorClient;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,16 @@ public final class NodeStatusClient {
     public List<QuorumMember> members(DaemonRole role, List<Machine> machines) {
         return List.copyOf(
                 ask(machines, "GET", "member/" + role, QuorumMember.class).values());
+    }
+
+    /** The finished segments on a coordinator's disk. */
+    public List<LogSegment> segments(Machine coordinator) throws IOException {
+        var answer = http.send("GET", spec.endpoint(coordinator, Port.NODE) + "/segments");
+        return List.of(HttpRequests.JSON.readValue(answer, LogSegment[].class));
+    }
+
+    public void download(Machine coordinator, LogSegment segment, Path target) throws IOException {
+        http.download(spec.endpoint(coordinator, Port.NODE) + "/segment/" + segment.first(), target);
     }
 
     /** Empty while no master leads. */
