@@ -6,12 +6,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,9 +30,6 @@ import java.util.function.Supplier;
 public final class LayoutStorage implements AutoCloseable {
     /** A mapping cannot be much longer. */
     private static final long FILE_BYTES = 1 << 30;
-
-    /** A longer write would be copied to a native buffer of its own size. */
-    private static final int WRITE_BYTES = 1 << 20;
 
     /** What the storage needs from the engine that it runs in. Any thread may call it. */
     public interface Host {
@@ -54,6 +52,7 @@ public final class LayoutStorage implements AutoCloseable {
     private final AtomicInteger users = new AtomicInteger(1);
 
     private final AtomicBoolean isClosed = new AtomicBoolean();
+    private final CompletableFuture<UncheckedIOException> damage = new CompletableFuture<>();
 
     public LayoutStorage(Host host) {
         this.host = host;
@@ -81,6 +80,15 @@ public final class LayoutStorage implements AutoCloseable {
 
     public long heapBytes() {
         return heapBytes.get();
+    }
+
+    public boolean hasFiles() {
+        return !files.isEmpty();
+    }
+
+    /** Completes when a file is first found damaged, before the read that found it throws. */
+    public CompletionStage<UncheckedIOException> damage() {
+        return damage;
     }
 
     /** It does not wait for the uses that are under way. The last of them frees everything. */
@@ -137,6 +145,13 @@ public final class LayoutStorage implements AutoCloseable {
         path.toFile().delete();
     }
 
+    /** Reports that a file does not hold what was written to it, and gives the exception to throw. */
+    UncheckedIOException damaged(Path path) {
+        var failure = failure(path, new IOException("%s is damaged, and fails its checksum".formatted(path)));
+        damage.complete(failure);
+        return failure;
+    }
+
     static UncheckedIOException failure(Path path, IOException cause) {
         return new UncheckedIOException(
                 "Cannot use %s for the part of a layout that memory cannot hold: %s"
@@ -149,24 +164,32 @@ public final class LayoutStorage implements AutoCloseable {
         Path path = host.scratchFile();
         // Opening it for writing cuts it to nothing.
         files.put(path, () -> new FileOutputStream(path.toFile()).close());
-        ByteBuffer mapped;
+        ByteBuffer words;
+        ByteBuffer checksums;
         try (var out = new FileOutputStream(path.toFile());
                 var in = FileChannel.open(path)) {
             for (StoredBytes array : arrays) {
-                for (int at = 0, count; at < array.length(); at += count) {
-                    count = Math.min(WRITE_BYTES, array.length() - at);
-                    out.write(array.onHeap(), at, count);
-                }
+                MappedWords.writeWords(array.onHeap(), out);
             }
-            mapped = in.map(FileChannel.MapMode.READ_ONLY, 0, Files.size(path));
+            words = in.map(FileChannel.MapMode.READ_ONLY, 0, in.size());
+            for (StoredBytes array : arrays) {
+                MappedWords.writeChecksums(array.onHeap(), out);
+            }
+            checksums = in.map(FileChannel.MapMode.READ_ONLY, words.capacity(), in.size() - words.capacity());
         } catch (IOException cause) {
             throw failure(path, cause);
         }
-        int at = 0;
         for (StoredBytes array : arrays) {
-            array.moveTo(mapped.slice(at, array.length()));
-            at += array.length();
+            array.moveTo(new MappedWords(
+                    take(words, MappedWords.wordBytes(array.length())),
+                    take(checksums, MappedWords.checksumBytes(array.length())),
+                    () -> damaged(path)));
         }
+    }
+
+    private static ByteBuffer take(ByteBuffer from, int bytes) {
+        int start = from.position();
+        return from.position(start + bytes).slice(start, bytes);
     }
 
     private void leave() {

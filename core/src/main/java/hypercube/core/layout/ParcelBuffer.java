@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * The rows that have arrived for a shard that has yet to be built. They wait on the heap if the storage grants it, and
@@ -23,7 +24,10 @@ final class ParcelBuffer {
     private long heapBytes;
     private Path path;
     private DataOutputStream file;
-    private int inFile;
+    private final List<Written> inFile = new ArrayList<>();
+
+    /** What the heap keeps of a parcel in the file. */
+    private record Written(int length, long checksum) {}
 
     ParcelBuffer(LayoutStorage storage) {
         this.storage = storage;
@@ -41,9 +45,8 @@ final class ParcelBuffer {
                 file = new DataOutputStream(
                         new BufferedOutputStream(new FileOutputStream(path.toFile()), BUFFER_BYTES));
             }
-            file.writeInt(parcel.length);
             file.write(parcel);
-            inFile++;
+            inFile.add(new Written(parcel.length, checksum(parcel)));
         } catch (IOException cause) {
             throw LayoutStorage.failure(path, cause);
         }
@@ -59,9 +62,12 @@ final class ParcelBuffer {
         }
         try (var in = new DataInputStream(new BufferedInputStream(new FileInputStream(path.toFile()), BUFFER_BYTES))) {
             closeFile();
-            for (int parcel = 0; parcel < inFile; parcel++) {
-                byte[] bytes = new byte[in.readInt()];
+            for (Written parcel : inFile) {
+                byte[] bytes = new byte[parcel.length()];
                 in.readFully(bytes);
+                if (checksum(bytes) != parcel.checksum()) {
+                    throw storage.damaged(path);
+                }
                 parcels.add(bytes);
             }
         } catch (IOException cause) {
@@ -69,6 +75,12 @@ final class ParcelBuffer {
         }
         storage.delete(path);
         return parcels;
+    }
+
+    private static long checksum(byte[] parcel) {
+        var checksum = new CRC32C();
+        checksum.update(parcel);
+        return checksum.getValue();
     }
 
     private synchronized void closeFile() throws IOException {

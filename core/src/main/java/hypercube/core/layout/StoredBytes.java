@@ -7,14 +7,14 @@ import java.nio.ByteOrder;
 
 /**
  * An array of a shard. It is made on the heap, and {@link LayoutStorage} may move it to a mapped file before anybody else
- * sees it. Every read is checked against its bounds in either place.
+ * sees it. Every read is checked against its bounds in either place, and in a file against checksums too.
  */
 final class StoredBytes {
     static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final int length;
     private byte[] onHeap;
-    private ByteBuffer mapped;
+    private MappedWords mapped;
 
     StoredBytes(byte[] bytes) {
         this.length = bytes.length;
@@ -33,14 +33,14 @@ final class StoredBytes {
 
     /** The eight bytes from this offset on, the least significant first. */
     long word(int offset) {
-        return onHeap != null ? (long) WORD.get(onHeap, offset) : mapped.getLong(offset);
+        return onHeap != null ? (long) WORD.get(onHeap, offset) : mapped.word(offset);
     }
 
     void copy(int offset, byte[] to, int at, int count) {
         if (onHeap != null) {
             System.arraycopy(onHeap, offset, to, at, count);
         } else {
-            mapped.get(offset, to, at, count);
+            mapped.copy(offset, to, at, count);
         }
     }
 
@@ -50,8 +50,8 @@ final class StoredBytes {
     }
 
     /** @param copy has the same bytes */
-    void moveTo(ByteBuffer copy) {
-        mapped = copy.order(ByteOrder.LITTLE_ENDIAN);
+    void moveTo(MappedWords copy) {
+        mapped = copy;
         onHeap = null;
     }
 }

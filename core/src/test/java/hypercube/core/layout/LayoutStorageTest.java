@@ -3,6 +3,9 @@ package hypercube.core.layout;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,29 @@ class LayoutStorageTest {
     }
 
     @Test
+    void everyFlippedBitOfAMappedFileIsNoticedByTheReadThatMeetsIt() throws IOException {
+        var array = StoredBytes.ofWords(new long[] {0, -1, 0x0123456789ABCDEFL});
+        storage.keep(List.of(array));
+        for (int bit = 0; bit < host.files().get(0).length() * Byte.SIZE; bit++) {
+            flip(bit);
+            assertThrows(UncheckedIOException.class, () -> List.of(array.word(0), array.word(9)));
+            assertThrows(UncheckedIOException.class, () -> array.copy(7, new byte[10], 0, 10));
+            flip(bit);
+            assertEquals(0xEFFFFFFFFFFFFFFFL, array.word(9));
+        }
+        storage.close();
+    }
+
+    @Test
+    void soIsOneOfAParcel() throws IOException {
+        var parcels = new ParcelBuffer(storage);
+        parcels.add(new byte[100_000]);
+        flip(1000);
+        assertThrows(UncheckedIOException.class, parcels::drain);
+        storage.close();
+    }
+
+    @Test
     void parcelsGoToAFileOnceTheHeapIsRefusedAndLeaveNothingBehind() {
         var drained = new ParcelBuffer(storage);
         var abandoned = new ParcelBuffer(storage);
@@ -44,5 +70,14 @@ class LayoutStorageTest {
         storage.close();
         assertEquals(List.of(), host.files());
         assertEquals(20, host.spareBytes());
+    }
+
+    private void flip(int bit) throws IOException {
+        try (var file = new RandomAccessFile(host.files().get(0), "rw")) {
+            file.seek(bit / Byte.SIZE);
+            int before = file.read();
+            file.seek(bit / Byte.SIZE);
+            file.write(before ^ 1 << bit % Byte.SIZE);
+        }
     }
 }

@@ -44,9 +44,12 @@ private final class ExecutorLayouts(
         }))
       }(ExecutionContext.parasitic)
 
-  /** None unless the shard is here. */
+  /** None unless the shard is here and on the heap. A file may prove damaged half way, and only a fetch can begin again. */
   def local(set: SurvivorSet, shard: Int): Option[Iterator[ColumnarRows]] =
-    members.get(set.generation).filter(_.holds(shard)).flatMap(member => Try(member.survivors(set, shard)).toOption)
+    members
+      .get(set.generation)
+      .filter(member => member.holds(shard) && !member.hasFiles)
+      .flatMap(member => Try(member.survivors(set, shard)).toOption)
 
   /**
    * The survivors in some of a member's shards, as blocks whose tile is their shard.

@@ -28,7 +28,7 @@ private final class LayoutMember(
     extends PeerExchange.Host {
   val exchange = new PeerExchange(open.self, open.members.size, this)
 
-  private val storage = new LayoutStorage(space)
+  private val storage = newStorage()
   private val added = new ConcurrentHashMap[Int, LayoutMember.AddedTable]().asScala
   private val reducer = new CompletableFuture[SemiJoinReducer]
   @volatile private var base: LayoutCommand.Build = _
@@ -72,7 +72,7 @@ private final class LayoutMember(
   def add(command: LayoutCommand.AddTable): CompletableFuture[BuiltLayout] = {
     val spec = base.spec.withTables(java.util.List.of(command.table))
     val scans = new LayoutMember.Scans(Seq(command.scan), base.settings)
-    val own = new LayoutStorage(space)
+    val own = newStorage()
     val builder = new LayoutBuilder(LayoutMember.operationOf(command.id), spec, assignment, exchange, pool, own, scans)
     val table = new LayoutMember.AddedTable(builder, own)
     added(command.id) = table
@@ -97,6 +97,8 @@ private final class LayoutMember(
 
   def holds(shard: Int): Boolean = reducer.isDone && assignment.owner(shard) == open.self
 
+  def hasFiles: Boolean = storage.hasFiles || added.values.exists(_.storage.hasFiles)
+
   /** Another member may have ended the reduction a moment before this one does, so this may wait for that moment. */
   def survivors(set: SurvivorSet, shard: Int): Iterator[ColumnarRows] = {
     reducer.join().ended(set.reduction).get()
@@ -109,6 +111,13 @@ private final class LayoutMember(
     reducer.completeExceptionally(cause)
     added.keys.foreach(drop)
     storage.close()
+  }
+
+  /** A damaged file ends this generation of the layout on every member, and the driver has it built again. */
+  private def newStorage(): LayoutStorage = {
+    val created = new LayoutStorage(space)
+    created.damage.thenAccept(exchange.close(_))
+    created
   }
 
   private def assignment = new ShardAssignment(base.spec.shards, open.members.size)
