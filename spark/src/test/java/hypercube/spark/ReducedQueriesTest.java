@@ -1,15 +1,21 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fuzz.Snapshots;
+import java.io.File;
+import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -17,7 +23,9 @@ import org.apache.spark.sql.SparkSessionExtensions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import scala.jdk.javaapi.CollectionConverters;
 
 /** A reduction must change no answer, whatever lies around its join and whichever other queries share its layout. */
 class ReducedQueriesTest {
@@ -69,6 +77,48 @@ class ReducedQueriesTest {
         var spark = batch(LocalSpark.sessionWith(extensions, LocalSpark.session()), none, all);
         reduced(spark, none).assertAnswer(new Answer(List.of("0")));
         reduced(spark, all).assertAnswer(Outcome.pairwise(spark, COUNT));
+    }
+
+    /** New York has no 02:30 on that day, and Spark reads it as 03:30, which is after the subquery's instant. */
+    @Test
+    void aLocalTimeIsComparedWithASubquerysInstantAtAChangeOfTheClocks() {
+        var spark = LocalSpark.session(
+                Map.of("spark.hypercube.eager", true, "spark.sql.session.timeZone", "America/New_York"));
+        var rows = spark.sql("""
+                SELECT id, id % 50 AS src, id * 7 % 60 AS dst, TIMESTAMP '2024-03-10 07:00:00Z' AS cutoff,
+                    TIMESTAMP_NTZ '2024-03-10 00:00:00' + make_dt_interval(0, 0, CAST(id % 11 * 30 AS INT)) AS booked
+                FROM range(200)""");
+        Snapshots.hold(rows, 2).createOrReplaceTempView("t");
+        var sql = COUNT + " WHERE a.booked >= (SELECT max(cutoff) FROM t)";
+        Hypercube.expect(spark.sql(sql));
+        reduced(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+    }
+
+    /** The damage shows in a pass, or only when a cell or a grid reads the survivors' names. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "8, 0", "8, 4"})
+    void aLayoutWhoseFilesAreDamagedIsBuiltAgain(int firstDamagedTenth, int workers) throws IOException {
+        var sql = "SELECT a.name, b.name FROM " + HOPS;
+        var spark = batch(
+                LocalSpark.session(Map.of(
+                        "spark.hypercube.eager",
+                        true,
+                        "spark.hypercube.layoutMemory",
+                        1,
+                        "spark.hypercube.workers",
+                        workers)),
+                sql);
+        var others = layoutFiles();
+        var expected = reduced(spark, sql).answer();
+        var files =
+                layoutFiles().stream().filter(file -> !others.contains(file)).toList();
+        assertFalse(files.isEmpty(), "the layout is in files");
+        for (File file : files) {
+            byte[] bytes = Files.readAllBytes(file.toPath());
+            for (int at = bytes.length * firstDamagedTenth / 10; at < bytes.length; at++) bytes[at] ^= 1;
+            Files.write(file.toPath(), bytes, StandardOpenOption.WRITE);
+        }
+        assertTrue(reduced(spark, sql).assertAnswer(expected).report().layoutRows() > 0, "it was built again");
     }
 
     /** Nothing could stop them there, and the threads are those of every query's reduction. */
@@ -202,6 +252,14 @@ class ReducedQueriesTest {
         var outcome = Outcome.of(spark, sql);
         assertTrue(survivors(outcome) >= 0, outcome.report().estimate().text());
         return outcome;
+    }
+
+    private static List<File> layoutFiles() {
+        return CollectionConverters.asJava(
+                        SparkEnv.get().blockManager().diskBlockManager().getAllFiles())
+                .stream()
+                .filter(file -> file.getName().startsWith("temp_local"))
+                .toList();
     }
 
     /** Below 0 if the query was not reduced. */

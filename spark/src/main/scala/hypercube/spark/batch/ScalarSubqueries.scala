@@ -7,7 +7,7 @@ import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.recognise.{PlanEquivalence, Repeatability, TableSnapshot}
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import org.apache.spark.sql.catalyst.expressions.{Literal, ScalarSubquery}
-import org.apache.spark.sql.catalyst.optimizer.{ConstantFolding, UnwrapCastInBinaryComparison}
+import org.apache.spark.sql.catalyst.optimizer.ConstantFolding
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan}
 import org.apache.spark.sql.catalyst.trees.TreePattern.SCALAR_SUBQUERY
 import org.apache.spark.sql.classic.SparkSession
@@ -28,7 +28,7 @@ private final class ScalarSubqueries(session: SparkSession, scope: QueryScope) {
           values.getOrElseUpdate(PlanEquivalence.key(subquery.plan), valueOf(subquery)).getOrElse(subquery)
       }
     }
-    if (known eq opened) opened else Try(UnwrapCastInBinaryComparison(ConstantFolding(known))).getOrElse(opened)
+    if (known eq opened) opened else Try(ConstantFolding(known)).getOrElse(opened)
   }
 
   /** A block would start the query's other blocks, which have yet to be reduced. */
