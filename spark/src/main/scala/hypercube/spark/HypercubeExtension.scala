@@ -14,7 +14,7 @@ import org.apache.spark.sql.hypercube.RebuildLostCaches
  */
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
-    extensions.injectPlanNormalizationRule(session => new ShareRandomValuesOverJoin(session.asInstanceOf[SparkSession]))
+    extensions.injectPlanNormalizationRule(session => new ShareChoicesOverJoin(session.asInstanceOf[SparkSession]))
     extensions.injectOptimizerRule(_ => MarkCopiedSubplans)
     extensions.injectPreCBORule(session => new RebuildLostCaches(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => ReopenSubqueryJoins)

@@ -4,7 +4,7 @@ import hypercube.spark.batch.{QueryReducer, ReducedPlan, SingleTaskJoinExec, Sur
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.driver.{HypercubeConf, HypercubeSettings}
 import hypercube.spark.recognise.scans.OpenedPlan
-import hypercube.spark.recognise.{ComparedAggregates, Materialized, StagedPlan}
+import hypercube.spark.recognise.{ComparedAggregates, Materialized, RepeatedChoices, StagedPlan}
 import hypercube.spark.rules.RecogniseMultiJoins
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
@@ -44,17 +44,27 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
         .map(query => root.withNewChildren(Seq(query)))
     case query =>
       val conf = HypercubeSettings.tuning(session.sessionState.conf)
+      def mayReduce(part: LogicalPlan) = QueryReducer.mayReduce(session, conf, part)
+      def isReducible = mayReduce(query) || query.subqueriesAll.exists(mayReduce) && !QueryReducer.isUnderWay(query)
       Option
-        .when(RecogniseMultiJoins.appliesTo(query) && QueryReducer.mayReduce(session, conf, query))(())
+        .when(RecogniseMultiJoins.appliesTo(query) && isReducible)(())
         .flatMap(_ => QueryStatsRegistry.current(session))
         .filter(_.mayReduce)
         .flatMap { stats =>
-          PreparedJoins.withhold(query)
-          staged(query, whole).orElse {
+          val stages = Option.when(mayReduce(query))(query).flatMap(staged(_, whole))
+          if (stages.isDefined) {
+            PreparedJoins.withhold(query)
+            stages
+          } else if (RepeatedChoices.existIn(query)) {
+            // This also holds back its subqueries and its blocks' inputs, which are planned later and see only one copy.
+            stats.giveUpReducing("the query may make one arbitrary choice, or round one floating sum, in two places")
+            None
+          } else if (mayReduce(query)) {
+            PreparedJoins.withhold(query)
             val reduced = stats.withBlocksToCome(reduce(query, conf, stats))
             PreparedJoins.replace(query, reduced.fold(query)(_.plan))
             reduced.map(ReducedQuery(query.output)(_, query))
-          }
+          } else None
         }
   }
 
@@ -79,7 +89,7 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
     _ <- Option.when(
       ComparedAggregates.existIn(query) && !OpenedPlan.leavesOf(query).exists(_.isInstanceOf[Materialized]))(())
     analysed <- PlanInternals.beforeOptimising(session, whole)
-    plan <- StagedPlan.of(session, analysed)
+    plan <- StagedPlan.of(session, analysed) if !RepeatedChoices.existIn(plan.rest)
   } yield StagedQuery(query.output)(plan, query)
 }
 

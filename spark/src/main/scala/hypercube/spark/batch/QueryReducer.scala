@@ -11,6 +11,7 @@ import scala.util.control.NonFatal
 import hypercube.core.reduce._
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeConf, QueryListener, ReductionProgress}
+import hypercube.spark.recognise.RepeatedChoices
 import hypercube.spark.recognise.scans.{OpenBlock, OpenedPlan, ScanGraph}
 import hypercube.spark.scope.QueryScope
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
@@ -22,7 +23,7 @@ import org.apache.spark.sql.hypercube.PlanInternals
  * Reduces the scans of one query, and gives its plan over what is left.
  *
  * Nothing depends on it. If there is no layout, if the layout is lost too often, or if a filter raises an error, the
- * query reads its tables itself.
+ * query reads its tables itself. So does one that has [[RepeatedChoices]].
  *
  * @param isWanted says whether so many survivors are of any use
  */
@@ -41,7 +42,7 @@ private[spark] final class QueryReducer(
   def reduce(optimised: LogicalPlan): Option[ReducedPlan] = {
     val opened = OpenedPlan.of(session, optimised)
     val graph = ScanGraph.of(opened)
-    Option.unless(graph.isEmpty)(listener.follow(progress)).flatMap { _ =>
+    Option.unless(graph.isEmpty || RepeatedChoices.existIn(optimised))(listener.follow(progress)).flatMap { _ =>
       val outcome = reduce(opened, graph)
       outcome.left.foreach(_.foreach(progress.declined))
       outcome.toOption
@@ -245,13 +246,15 @@ private[spark] object QueryReducer {
    */
   def mayReduce(session: SparkSession, conf: HypercubeConf, plan: LogicalPlan): Boolean = {
     val cache = LayoutCache.of(session.sparkContext)
-    lazy val leaves = OpenedPlan.leavesOf(plan)
     lazy val tables = OpenedPlan.tablesOf(plan).toSet
     conf.reduce && (conf.workers.isEmpty || conf.features.eager) &&
     (if (isInBatch(session)) tables.nonEmpty else !cache.isEmpty && cache.readyFor(tables).isDefined) &&
-    !leaves.exists(leaf => leaf.isInstanceOf[SurvivorScan] || leaf.isInstanceOf[LogicalQueryStage]) &&
-    !PlanInternals.isObserved(plan)
+    !isUnderWay(plan) && !PlanInternals.isObserved(plan)
   }
+
+  /** Whether the plan has been reduced, or has begun to run. */
+  def isUnderWay(plan: LogicalPlan): Boolean =
+    OpenedPlan.leavesOf(plan).exists(leaf => leaf.isInstanceOf[SurvivorScan] || leaf.isInstanceOf[LogicalQueryStage])
 
   private def describe(result: ReductionResult): String =
     f"leave ${result.rows}%,d of about ${result.filteredRows.max(result.rows)}%,d rows, in ${result.passes} passes with " +

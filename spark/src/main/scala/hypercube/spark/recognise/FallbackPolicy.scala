@@ -15,6 +15,9 @@ object FallbackPolicy {
   /** A hint that asks for nothing. Spark's optimiser keeps a hint on its join, so it serves as a mark. */
   private val FailedEarly = JoinHint(Some(HintInfo()), None)
 
+  /** Another such mark. */
+  private val BelowARepeatedChoice = JoinHint(None, Some(HintInfo()))
+
   private val NamesItsFile = TreeNodeTag[Unit]("hypercube.namesItsFile")
 
   /** The same joins, of which Spark is to do the last. Each of that one's sides is a block of its own. */
@@ -26,6 +29,10 @@ object FallbackPolicy {
   /** The same joins, of which Spark is to do all, and those in their inputs too. */
   def leavingEveryJoin(plan: LogicalPlan): LogicalPlan =
     plan.transformUp { case join: Join if ofJoin(join).isEmpty => join.copy(hint = FailedEarly) }
+
+  /** Leaves the joins to Spark, whose rows come in a steadier order than a block's. */
+  def keepingOrderOfRows(plan: LogicalPlan): LogicalPlan =
+    plan.transformUp { case join: Join if ofJoin(join).isEmpty => join.copy(hint = BelowARepeatedChoice) }
 
   /** Leaves to Spark the joins below `input_file_name()` and its like, which ask the task what it is scanning. */
   def tagJoinsBelowFileReaders(plan: LogicalPlan): Unit = for {
@@ -49,6 +56,8 @@ object FallbackPolicy {
   private[recognise] def ofJoin(join: Join): Option[String] = PartialFunction.condOpt(join.hint) {
     case _ if !join.joinType.isInstanceOf[InnerLike] => "only inner joins run in the cube"
     case FailedEarly => "a key or a filter raised an error on a row that an earlier join may remove"
+    case BelowARepeatedChoice =>
+      "a step above it is read twice and goes by the order of the rows, and computing that once might raise an error"
     case _ if join.getTagValue(NamesItsFile).nonEmpty =>
       "the query asks which file a row came from, and a cell does not know"
     case JoinHint(left, right) if (left ++ right).exists(_.strategy.nonEmpty) => "a hint asks for one of Spark's joins"

@@ -31,6 +31,15 @@ object Repeatability {
   /** The same for one operator, given that its children and subqueries give the same rows. */
   def isChoice(node: LogicalPlan): Boolean = !node.expressions.forall(_.deterministic) || !ignoresOrder(node)
 
+  /** Whether one operator may give other rows or other last digits, given the same rows in another order. */
+  def mayVary(node: LogicalPlan): Boolean = isChoice(node) || node.expressions.exists(_.exists(isFloatingSum))
+
+  /** The names of the aggregate and window functions that make an operator vary. */
+  def varyingFunctions(node: LogicalPlan): Seq[String] = node.expressions.flatMap(_.collect {
+    case window: WindowExpression if !ignoresOrder(window) => window.windowFunction.prettyName
+    case function: AggregateFunction if !ignoresOrder(function) || isFloatingSum(function) => function.prettyName
+  })
+
   /** Whether computing it moves no row, and gives the same rows in the same order every time. */
   def isPlain(plan: LogicalPlan): Boolean = isRepeatable(plan) && !plan.exists {
     case node if node.expressions.exists(SubqueryExpression.hasSubquery) => true
@@ -73,9 +82,11 @@ object Repeatability {
       node.expressions.exists(_.exists {
         case scalar: ScalarSubquery if !scalar.isCorrelated => false
         case subquery: SubqueryExpression => rounds(subquery.plan)
-        case other => addsUp(other) && other.dataType == DoubleType
+        case other => isFloatingSum(other)
       })
   }
+
+  private def isFloatingSum(function: Expression): Boolean = addsUp(function) && function.dataType == DoubleType
 
   private def addsUp(function: Expression): Boolean = function match {
     case _: Sum | _: Average | _: CentralMomentAgg | _: Covariance | _: PearsonCorrelation => true

@@ -1,8 +1,6 @@
 package hypercube.spark.recognise.scans
 
-import scala.collection.mutable
-
-import hypercube.spark.recognise.{CubeJoin, Materialized, PlanEquivalence, SharedSubplan, TableSnapshot}
+import hypercube.spark.recognise.{CubeJoin, Materialized, SharedSubplan, TableSnapshot}
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.{GlobalLimit, LeafNode, LogicalPlan, Project}
 import org.apache.spark.sql.classic.SparkSession
@@ -15,9 +13,6 @@ import org.apache.spark.sql.hypercube.PlanInternals
  */
 private final class ComputedInputs(session: SparkSession) {
   import ComputedInputs._
-
-  /** Copies of a LIMIT must keep the same rows, which Spark leaves to its reuse of exchanges. */
-  private val limits = mutable.Map.empty[Any, SharedSubplan]
 
   /**
    * A scan of the part's stored rows. Its columns are named by their place, since two may have had one name.
@@ -40,10 +35,7 @@ private final class ComputedInputs(session: SparkSession) {
     case _: CubeJoin => None
     case limit: GlobalLimit
         if limit.maxRows.exists(_ <= MostRows) && limit.deterministic && PlanInternals.isStorable(limit) =>
-      Some(
-        Materialized(
-          limit.output,
-          limits.getOrElseUpdate(PlanEquivalence.key(limit), new SharedSubplan(session, limit))))
+      Some(Materialized(limit.output, new SharedSubplan(session, limit)))
     case leaf: LeafNode if PlanInternals.isStorable(leaf) && isSmall(leaf) =>
       Some(Materialized(columns, new SharedSubplan(session, Project(columns, leaf))))
     case _ => None

@@ -49,7 +49,8 @@ final class OpenedPlan private (session: SparkSession) {
 
   /**
    * @param mayMove whether rows may come in other partitions and another order than their table has them in
-   * @param isJoined whether there is a join above
+   * @param isJoined whether there is a join above, and no step on the way to it that goes by the order of its rows.
+   *   Only then may computed rows be laid out, which loses their order
    * @param unread the columns that a projection above drops. A reader of text may skip a row for a bad value in any
    *   column that it is asked for, so these are not stored
    */
@@ -76,7 +77,8 @@ final class OpenedPlan private (session: SparkSession) {
           case _: Filter => unread -- plan.references
           case _ => AttributeSet.empty
         }
-        plan.mapChildren(open(_, mayMove && isSure, isJoined || plan.isInstanceOf[Join], dropped))
+        val feedsAJoin = plan.isInstanceOf[Join] || isJoined && !Repeatability.isChoice(plan)
+        plan.mapChildren(open(_, mayMove && isSure, feedsAJoin, dropped))
       }
   }
 

@@ -1,0 +1,166 @@
+package hypercube.spark.rules
+
+import scala.collection.mutable
+import scala.util.Try
+
+import hypercube.spark.recognise.{CubeJoin, FallbackPolicy, OptimizerBarrier, PlanEquivalence, Repeatability}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.optimizer.{InlineCTE, ReorderJoin}
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, INNER_LIKE_JOIN, LATERAL_JOIN}
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PlanInternals
+import org.apache.spark.sql.types.StringType
+
+/**
+ * Makes a WITH, a view or a DataFrame that is used twice make its arbitrary choices over a block only once.
+ *
+ * `rand()`, a sample, ties and the rounding of a floating sum all go by the order of the rows. Over Spark's own joins two
+ * uses mostly agree, but a block gives its rows in another order each time. So such a step above a block becomes one WITH,
+ * which Spark does not inline, and which [[MaterializeCopiedSubplans]] stores. If that might raise an error that no
+ * reader would meet, the joins below the step are left to Spark instead. What is cached is left alone, since Spark would
+ * not know it again.
+ */
+private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan =
+    if (!RecogniseMultiJoins.appliesTo(plan) || !hasAJoin(plan) || !stepsOf(plan).exists(chooses)) plan
+    else {
+      val whole = inlined(plan)
+      val guarded = repeatedIn(whole)(mayNeedAGuard)
+      val rest = if (guarded.isEmpty) whole else leavingToSpark(whole, guarded)
+      val shared = repeatedIn(rest)(!mayNeedAGuard(_))
+      if (shared.nonEmpty) definingAtLowest(rest, shared) else if (guarded.nonEmpty) rest else plan
+    }
+
+  /** The keys of the steps that meet the condition, choose over a block, and are there more than once. */
+  private def repeatedIn(plan: LogicalPlan)(condition: LogicalPlan => Boolean): Set[Any] = choices(plan)
+    .filter(condition)
+    .groupBy(key)
+    .collect { case (key, Seq(step, _, _*)) if choosesOverABlock(step) => key }
+    .toSet
+
+  /** Spark does not reorder joins that are marked, so they are first put in an order without needless products. */
+  private def leavingToSpark(plan: LogicalPlan, steps: Set[Any]): LogicalPlan =
+    if (PlanInternals.isCached(session, plan)) plan
+    else if (isShareable(plan) && steps(key(plan))) FallbackPolicy.keepingOrderOfRows(ReorderJoin(plan))
+    else mapBelow(plan)(leavingToSpark(_, steps))
+
+  /** Shows each use of a WITH that Spark would inline. */
+  private def inlined(plan: LogicalPlan): LogicalPlan = {
+    def hasACachedWith =
+      stepsOf(plan).exists(part => part.containsPattern(CTE) && PlanInternals.isCached(session, part))
+    if (PlanInternals.isSelfContained(plan) && !hasACachedWith) InlineCTE()(plan) else plan
+  }
+
+  /**
+   * As low as it can be, and with fixed numbers, the WITH is the same in a cached DataFrame and in a query over it. It
+   * stays above any correlated subquery, whose outer rows Spark may copy.
+   */
+  private def definingAtLowest(plan: LogicalPlan, repeated: Set[Any]): LogicalPlan = {
+    def uses(part: LogicalPlan) = choices(part).map(key).count(repeated)
+    plan.children.find(uses(_) == uses(plan)) match {
+      case Some(holder) if !plan.subqueries.exists(PlanInternals.readsOuterRows) =>
+        plan.mapChildren(child => if (child eq holder) definingAtLowest(child, repeated) else child)
+      case _ => if (plan.isInstanceOf[Command]) plan else defining(plan, repeated)
+    }
+  }
+
+  /** Spark pushes the readers' filters into the WITH and applies them again above. A barrier holds back any that draws. */
+  private def defining(plan: LogicalPlan, repeated: Set[Any]): LogicalPlan = {
+    val definitions = mutable.LinkedHashMap.empty[Any, CTERelationDef]
+    def named(part: LogicalPlan): LogicalPlan =
+      if (PlanInternals.isCached(session, part)) part
+      else if (!isShareable(part) || !repeated(key(part))) mapBelow(part)(named)
+      else {
+        if (!definitions.contains(key(part))) {
+          val body = mapBelow(part)(named)
+          definitions(key(part)) = CTERelationDef(neverInlined(body), id = -1L - definitions.size)
+        }
+        val reader = CTERelationRef(definitions(key(part)).id, _resolved = true, part.output, isStreaming = false)
+        if (plan.deterministic) reader else OptimizerBarrier(reader)
+      }
+    val body = named(plan)
+    if (definitions.isEmpty) plan else WithCTE(body, definitions.values.toSeq)
+  }
+
+  /** Spark inlines a WITH that it takes to be deterministic. This filter says otherwise, and is then simplified away. */
+  private def neverInlined(body: LogicalPlan): LogicalPlan =
+    if (body.deterministic) Filter(Or(Literal.TrueLiteral, IsNull(SparkPartitionID())), body) else body
+
+  private def stepsOf(plan: LogicalPlan): Seq[LogicalPlan] = plan.collectWithSubqueries { case step => step }
+
+  private def choices(plan: LogicalPlan): Seq[LogicalPlan] = stepsOf(plan).filter(isShareable)
+
+  private def hasAJoin(plan: LogicalPlan): Boolean = plan.containsAnyPattern(INNER_LIKE_JOIN, LATERAL_JOIN)
+
+  /** Equal for the uses of one step. Each use of a WITH numbers its definitions anew, and is inlined under aliases of its own. */
+  private def key(step: LogicalPlan): Any = {
+    val ids = step.collectWithSubqueries { case cte: CTERelationDef => cte.id }.distinct.sorted
+    PlanEquivalence.key(MarkCopiedSubplans.normalised(step).transformUpWithSubqueries {
+      case cte: CTERelationDef => cte.copy(id = ids.indexOf(cte.id).toLong)
+      case use: CTERelationRef => use.copy(cteId = ids.indexOf(use.cteId).toLong)
+    })
+  }
+
+  /** A step that reads a WITH is shared along with it. */
+  private def isShareable(step: LogicalPlan): Boolean = {
+    def hasAChoice = if (step.isInstanceOf[WithCTE]) !step.deterministic else chooses(step)
+    def canBeStored = PlanInternals.isSelfContained(step) && PlanInternals.holdsNoJvmObjects(step)
+    def drawsForItself = step.exists(_.expressions.exists(_.exists(hasNoSeed)))
+    hasAJoin(step) && hasAChoice && canBeStored && !drawsForItself
+  }
+
+  private def chooses(step: LogicalPlan): Boolean = step match {
+    case _: Sample | _: GlobalLimit | _: Offset => true
+    case _ => isDraw(step) || worksByGroup(step) && Repeatability.mayVary(step)
+  }
+
+  private def worksByGroup(step: LogicalPlan): Boolean = step match {
+    case _: Aggregate | _: Window | _: Deduplicate => true
+    case _ => false
+  }
+
+  /**
+   * Spark tests a reader's filter on a group's keys before it computes the group. Computed for all its readers, such a step
+   * might divide by zero in a group that none of them wants. These are the errors that queries commonly guard against.
+   */
+  private def mayNeedAGuard(step: LogicalPlan): Boolean =
+    worksByGroup(step) && !isDraw(step) && stepsOf(step).exists(_.expressions.exists(_.exists {
+      case constant if constant.foldable => false
+      case division: DivModLike => !division.right.foldable
+      case cast: Cast => cast.child.dataType.isInstanceOf[StringType] && !cast.dataType.isInstanceOf[StringType]
+      case _: GetArrayItem | _: ElementAt | _: ToTimestamp | _: RaiseError | _: UserDefinedExpression => true
+      case _ => false
+    }))
+
+  private def isDraw(step: LogicalPlan): Boolean = !step.expressions.forall(_.deterministic)
+
+  /** Two calls of such a function look alike, but each is meant to draw for itself. */
+  private def hasNoSeed(call: Expression): Boolean = call match {
+    case _: ExpressionWithRandomSeed | _: MonotonicallyIncreasingID | _: SparkPartitionID => false
+    case _ => !call.deterministic && call.children.forall(_.deterministic)
+  }
+
+  /**
+   * Only the optimised plan shows whether a join becomes a block. Sorted rows have an order, which a WITH would lose,
+   * unless a LIMIT has gathered them in one partition.
+   */
+  private def choosesOverABlock(step: LogicalPlan): Boolean =
+    Try(PlanInternals.resume(session, step).optimizedPlan).toOption.exists { optimised =>
+      (step.isInstanceOf[GlobalLimit] || !isSorted(optimised)) &&
+      optimised.exists(node => chooses(node) && node.exists(_.isInstanceOf[CubeJoin]))
+    }
+
+  private def isSorted(rows: LogicalPlan): Boolean = rows match {
+    case sort: Sort => sort.global
+    case _: Project | _: Filter | _: GlobalLimit | _: LocalLimit | _: Offset | _: Sample | _: OptimizerBarrier =>
+      isSorted(rows.children.head)
+    case _ => false
+  }
+
+  private def mapBelow(node: LogicalPlan)(change: LogicalPlan => LogicalPlan): LogicalPlan =
+    node.mapChildren(change).transformExpressions { case subquery: SubqueryExpression =>
+      subquery.withNewPlan(change(subquery.plan))
+    }
+}

@@ -1,0 +1,110 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What may come out differently twice is computed once, or is left as Spark plans it. */
+@Tag("slow")
+@Timeout(300)
+class RepeatedChoicesTest {
+    private static final String PAIRS =
+            "(SELECT a.id AS x, b.id AS y, b.day, a.id / 7D AS amount FROM hops a JOIN hops b ON b.src = a.dst)";
+
+    private final SparkSession spark =
+            LocalSpark.session(Map.of("spark.hypercube.shards", 5, "spark.hypercube.eager", true));
+
+    @BeforeEach
+    void defineTables() {
+        Hops.defineIn(spark);
+    }
+
+    /** Two copies often agree by luck, so the test also holds that no scan has been given rows of its own. */
+    @ParameterizedTest
+    @ValueSource(strings = {"""
+                SELECT count(*), min(legs) FROM (
+                  SELECT id, count(*) AS legs FROM (SELECT id, src FROM hops UNION ALL SELECT id, dst FROM hops)
+                  WHERE id IN (SELECT max_by(id, currency) FROM hops GROUP BY day) GROUP BY id)""", """
+                WITH totals AS (SELECT day, sum(sqrt(id)) AS total FROM hops GROUP BY day)
+                SELECT count(*) FROM totals JOIN hops USING (day) JOIN flags ON account = src
+                WHERE total = (SELECT max(total) FROM totals)""", """
+                WITH ranked AS (SELECT id, src, dst, row_number() OVER (PARTITION BY day ORDER BY currency) AS n FROM hops)
+                SELECT count(*) FROM ranked a JOIN ranked b USING (id, n) JOIN hops c ON c.src = a.dst""", """
+                WITH top AS (SELECT id FROM hops ORDER BY currency LIMIT 20)
+                SELECT count(*) FROM hops WHERE id IN (SELECT id FROM top) AND id <= (SELECT max(id) FROM top)"""})
+    void aBatchDoesNotReduceAQueryThatChoosesInTwoPlaces(String sql) {
+        var query = spark.sql(sql);
+        Hypercube.expect(spark.sql("SELECT * FROM hops a JOIN hops b USING (id, day) JOIN flags ON account = a.src"));
+        Hypercube.expect(query);
+        Outcome.of(spark, () -> query).assertAnswer(Outcome.pairwise(spark, sql));
+        var plan = query.queryExecution().executedPlan().toString();
+        assertFalse(plan.contains("ReducedQuery"), plan);
+    }
+
+    @Test
+    void butItReducesOneWhoseChoicesAreNoCopies() {
+        var sql = "SELECT sum(total) > 0 FROM (SELECT sum(sqrt(a.id)) AS total " + Hops.RING + " GROUP BY a.day)";
+        assertEquals(1, Outcome.inABatch(spark, sql).reducedBlocks());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM %s TABLESAMPLE (50 PERCENT) REPEATABLE (1)",
+                "WITH pairs AS %s SELECT day, sum(amount) FROM pairs GROUP BY day",
+                "SELECT day, max_by(x, 1) FROM %s GROUP BY day",
+                "SELECT x, row_number() OVER (ORDER BY day) FROM %s"
+            })
+    void aChoiceOverAJoinIsMadeOnceForAllItsReaders(String choice) {
+        spark.conf().set("spark.hypercube.workers", 8);
+        var chosen = choice.formatted(PAIRS);
+        spark.sql(chosen).createOrReplaceTempView("chosen");
+        var difference = "SELECT count(*) FROM (FROM chosen EXCEPT ALL FROM chosen)";
+        for (var sql : List.of(difference, "WITH chosen AS (%s) %s".formatted(chosen, difference))) {
+            var outcome = Outcome.of(spark, sql).assertAnswer(new Answer(List.of("0")));
+            assertEquals(1, outcome.report().blocks().size(), sql);
+        }
+    }
+
+    @Test
+    void aFloatingSumOverAJoinEqualsItsOwnMaximum() {
+        spark.conf().set("spark.hypercube.workers", 8);
+        var outcome = Outcome.of(spark, """
+                WITH totals AS (SELECT day, sum(amount) AS total FROM %s GROUP BY day)
+                SELECT count(*) FROM totals WHERE day > 1 AND total = (SELECT max(total) FROM totals WHERE day > 2)""".formatted(PAIRS));
+        assertEquals(
+                1,
+                outcome.assertAnswer(new Answer(List.of("1"))).report().blocks().size());
+    }
+
+    @Test
+    void theJoinIsLeftToSparkIfAGroupThatNoReaderWantsMightRaiseAnError() {
+        var sql = """
+                WITH g AS (SELECT day, sum(amount / day) AS ratio, count(*) AS n FROM %s GROUP BY day)
+                SELECT count_if(ratio > 0), (SELECT sum(n) FROM g) FROM g WHERE day > 0""".formatted(PAIRS);
+        var outcome = Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        assertEquals(List.of(), outcome.report().blocks());
+        assertTrue(outcome.fallbacks().get(0).contains("is read twice"), outcome.fallbacks()::toString);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT * FROM largest OFFSET 45", "SELECT first(src) AS src FROM largest"})
+    void aLimitThatIsLaidOutKeepsItsOrderForAnotherReader(String reader) {
+        var sql = """
+                WITH largest AS (SELECT src FROM hops ORDER BY id * 7919 %% 20011 DESC LIMIT 50)
+                SELECT 'all', h.id FROM largest l JOIN hops h ON h.dst = l.src
+                UNION ALL SELECT 'some', h.id FROM (%s) l JOIN hops h ON h.dst = l.src""".formatted(reader);
+        var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        assertEquals(1, ComputedTablesTest.tablesIn(outcome.report().estimate()));
+    }
+}
