@@ -51,7 +51,7 @@ public final class Store {
         this.history = new VersionHistory(disk);
         this.leases = new Leases(disk, leaseTerm);
         this.pins = new VersionPins(history, leases);
-        this.snapshots = new SnapshotMetadata(disk);
+        this.snapshots = new SnapshotMetadata(disk, history);
         this.collector = new OrphanFileCollector(disk, history, pins, snapshots);
     }
 

@@ -56,6 +56,30 @@ class ExactValuesTest {
                 reopened.rows("SELECT nested.`a b` FROM t WHERE d = 0 AND `a.b` = 2 AND tiny < 0 AND big = 1"));
     }
 
+    /** These days are missing from the calendar of {@code java.sql.Date}, in which Spark gives a scan its filters. */
+    @Test
+    void aFilterFindsTheDaysThatOctober1582Skipped() {
+        it.replace("t=" + it.csv("day,at\n1582-10-09,1582-10-09T01:00:00Z\n1582-10-10,1582-10-10T01:00:00Z\n"));
+        for (String filter : List.of(
+                "day = '1582-10-10'",
+                "day > '1582-10-09' OR day < '1000-01-01'",
+                "day IN (DATE '1582-10-10', DATE '2000-01-01')",
+                "at >= TIMESTAMP '1582-10-10 00:00:00Z'")) {
+            assertEquals(List.of("[1]"), it.rows("SELECT count(*) FROM t WHERE " + filter), filter);
+        }
+    }
+
+    /** The two columns' pages end at different rows, so skipping a page of one means skipping values of the other. */
+    @Test
+    void aFilterWorksBesideWideDecimals() {
+        it.replace("t=" + it.parquet("""
+                SELECT lpad(id, 8, '0') || repeat(md5(string(id)), 6) AS memo,
+                       transform(sequence(1, 8), k -> CAST(xxhash64(id, k) AS DECIMAL(38, 2))) AS amounts
+                FROM range(0, 16000, 1, 1)"""));
+        String query = "SELECT count(*), max(amounts[0]) FROM t WHERE %s >= '00012000'";
+        assertEquals(it.rows(query.formatted("substr(memo, 1, 8)")), it.rows(query.formatted("memo")));
+    }
+
     @Test
     void typesThatOnlyOtherWritersMake() throws SQLException {
         it.replace("t="

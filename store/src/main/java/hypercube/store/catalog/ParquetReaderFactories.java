@@ -34,7 +34,7 @@ final class ParquetReaderFactories {
 
     private ParquetReaderFactories() {}
 
-    /** @param hints filters by which the reader may skip pages */
+    /** @param hints filters by which the reader may skip row groups */
     static PartitionReaderFactory of(SparkSession spark, StructType stored, StructType read, Filter[] hints) {
         SQLConf settings = spark.sessionState().conf();
         var key = new Key(spark.sparkContext().applicationId(), settings.getAllConfs(), stored, read);

@@ -4,12 +4,15 @@ import hypercube.store.table.SnapshotContents;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.table.SplitPlanner;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Date;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.spark.paths.SparkPath;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -29,17 +32,20 @@ import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import scala.Product;
 import scala.collection.immutable.Map$;
 
 /**
  * Reads a snapshot: Iceberg's metadata says which files, so nothing is listed, and Spark's own vectorised Parquet reader
  * decodes them.
  *
- * @param hints filters by which the reader may skip files and pages; Spark tests the rows again
+ * @param hints filters by which the reader may skip files and row groups; Spark tests the rows again
  */
 record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hints)
         implements Scan, Batch, SupportsReportStatistics {
     static final class Builder implements SupportsPushDownRequiredColumns, SupportsPushDownFilters {
+        private static final Instant FIRST_EXACT_TIME = Instant.parse("1901-01-01T00:00:00Z");
+
         private final SnapshotTable table;
         private StructType columns;
         private List<Filter> hints = List.of();
@@ -65,8 +71,24 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
                     .collect(Collectors.toSet());
             hints = Arrays.stream(filters)
                     .filter(filter -> exact.containsAll(List.of(filter.references())))
+                    .filter(filter -> !hasAnOldTime(filter))
                     .toList();
             return filters;
+        }
+
+        /**
+         * Spark gives dates and timestamps in the classes of {@code java.sql}, whose calendar and zones differ from SQL's
+         * before 1900. They have no 10 October 1582, for one, and so stand for another day than the query's.
+         */
+        private static boolean hasAnOldTime(Object part) {
+            if (part instanceof Product filter) {
+                return IntStream.range(0, filter.productArity())
+                        .mapToObj(filter::productElement)
+                        .anyMatch(Builder::hasAnOldTime);
+            } else if (part instanceof Object[] values) {
+                return Arrays.stream(values).anyMatch(Builder::hasAnOldTime);
+            }
+            return part instanceof Date time && time.getTime() < FIRST_EXACT_TIME.toEpochMilli();
         }
 
         @Override
@@ -101,7 +123,9 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
     @Override
     public InputPartition[] planInputPartitions() {
         int cores = SparkSession.active().sparkContext().defaultParallelism();
-        var tasks = SplitPlanner.of(files(), cores, SQLConf.get().filesMaxPartitionBytes());
+        List<SnapshotContents.File> files = files();
+        files.forEach(file -> table.store().snapshots().requireSoundFooter(file, table.schema()));
+        var tasks = SplitPlanner.of(files, cores, SQLConf.get().filesMaxPartitionBytes());
         InputPartition[] partitions = new InputPartition[tasks.size()];
         Arrays.setAll(partitions, index -> table.store().onDisk(() -> partition(index, tasks.get(index))));
         return partitions;
@@ -132,7 +156,7 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
 
     @Override
     public PartitionReaderFactory createReaderFactory() {
-        return ParquetReaderFactories.of(
-                SparkSession.active(), table.schema(), readSchema, hints.toArray(Filter[]::new));
+        return new DamageReportingReaders(ParquetReaderFactories.of(
+                SparkSession.active(), table.schema(), readSchema, hints.toArray(Filter[]::new)));
     }
 }

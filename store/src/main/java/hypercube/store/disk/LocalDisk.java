@@ -12,11 +12,20 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.commons.io.output.TeeOutputStream;
+import org.apache.hadoop.fs.ChecksumException;
 
-/** A local folder. Hadoop's local file system neither syncs nor renames exclusively, so this goes straight to Java's. */
+/**
+ * A local folder. Hadoop's local file system neither syncs nor renames exclusively, so this goes straight to Java's.
+ *
+ * <p>A file that is created here has a {@link ChecksumFile}, which is never listed and is deleted with it. A file without
+ * one is read unverified.
+ */
 final class LocalDisk implements StoreDisk {
     private final Path root;
 
@@ -41,15 +50,33 @@ final class LocalDisk implements StoreDisk {
 
     @Override
     public byte[] read(String name) throws IOException {
-        try (InputStream in = new FileInputStream(root.resolve(name).toFile())) {
-            return in.readAllBytes();
+        Path path = root.resolve(name);
+        byte[] bytes;
+        try (InputStream in = new FileInputStream(path.toFile())) {
+            bytes = in.readAllBytes();
         }
+        try {
+            if (!Arrays.equals(Files.readAllBytes(ChecksumFile.beside(path)), ChecksumFile.of(bytes))) {
+                throw new ChecksumException(path + " fails its checksums", 0);
+            }
+        } catch (NoSuchFileException unverified) {
+            // The file has no checksums.
+        }
+        return bytes;
+    }
+
+    @Override
+    public Optional<Path> unverified(String name) {
+        return Optional.of(root.resolve(name)).filter(path -> !Files.exists(ChecksumFile.beside(path)));
     }
 
     @Override
     public List<Entry> list(String folder) throws IOException {
         List<Entry> entries = new ArrayList<>();
         for (Path child : children(root.resolve(folder))) {
+            if (ChecksumFile.isOne(child)) {
+                continue;
+            }
             try {
                 entries.add(new Entry(
                         child.getFileName().toString(),
@@ -77,15 +104,14 @@ final class LocalDisk implements StoreDisk {
 
     @Override
     public OutputStream create(String name) throws IOException {
-        return new FileOutputStream(root.resolve(name).toFile()) {
+        Path path = root.resolve(name);
+        var checksums = new ChecksumFile();
+        return new TeeOutputStream(syncedOnClose(path), checksums) {
             @Override
             public void close() throws IOException {
-                try {
-                    if (getFD().valid()) {
-                        getFD().sync();
-                    }
-                } finally {
-                    super.close();
+                super.close();
+                try (OutputStream beside = syncedOnClose(ChecksumFile.beside(path))) {
+                    beside.write(checksums.finish());
                 }
             }
         };
@@ -124,7 +150,24 @@ final class LocalDisk implements StoreDisk {
 
     @Override
     public void delete(String name) throws IOException {
-        delete(root.resolve(name));
+        Path path = root.resolve(name);
+        Files.deleteIfExists(ChecksumFile.beside(path));
+        delete(path);
+    }
+
+    private static OutputStream syncedOnClose(Path path) throws IOException {
+        return new FileOutputStream(path.toFile()) {
+            @Override
+            public void close() throws IOException {
+                try {
+                    if (getFD().valid()) {
+                        getFD().sync();
+                    }
+                } finally {
+                    super.close();
+                }
+            }
+        };
     }
 
     private static void sync(Path folder) throws IOException {

@@ -8,6 +8,7 @@ import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 
@@ -34,7 +35,13 @@ public interface StoreDisk {
 
     boolean exists(String name) throws IOException;
 
+    /** A file that fails its checksums is a {@link org.apache.hadoop.fs.ChecksumException}. */
     byte[] read(String name) throws IOException;
+
+    /** Where the file is, if it has no checksums. Only a local file can lack them. */
+    default Optional<java.nio.file.Path> unverified(String name) {
+        return Optional.empty();
+    }
 
     /** The entries of a folder; none if it is missing. */
     List<Entry> list(String folder) throws IOException;

@@ -14,6 +14,13 @@ import org.apache.iceberg.io.PositionOutputStream;
 /** Lets Iceberg read and write its small metadata files on a {@link StoreDisk}, which syncs them. */
 @SuppressWarnings("serial") // It never leaves the driver.
 record DiskFileIO(StoreDisk disk) implements FileIO {
+    /** The disk's own failure. Iceberg throws other {@link UncheckedIOException}s for bytes that it cannot parse. */
+    static final class ReadFailure extends UncheckedIOException {
+        ReadFailure(IOException cause) {
+            super(cause);
+        }
+    }
+
     /** Iceberg records absolute locations. Only {@code data/LOAD/FILE} of each counts, so a store can be moved. */
     static String nameOf(String location) {
         String[] parts = location.split("/");
@@ -25,7 +32,7 @@ record DiskFileIO(StoreDisk disk) implements FileIO {
         try {
             return new InMemoryInputFile(location, disk.read(nameOf(location)));
         } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
+            throw new ReadFailure(failure);
         }
     }
 

@@ -9,6 +9,8 @@ public final class ReaderSettings {
             "ignoreMissingFiles", "false",
             "ignoreCorruptFiles", "false",
             "parquet.page.verify-checksum.enabled", "true",
+            // To skip pages, Spark must skip single values of other columns, which it cannot do for wide decimals.
+            "parquet.filter.columnindex.enabled", "false",
             // A vectored read of a local file waits for the JVM's common pool, which may be waiting for the read.
             "parquet.hadoop.vectored.io.enabled", "false");
 

@@ -6,6 +6,8 @@ import hypercube.store.disk.StoreDisk;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import hypercube.store.version.Snapshot;
+import hypercube.store.version.VersionHistory;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.commons.collections4.map.LRUMap;
+import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.Path;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
@@ -47,13 +50,15 @@ public final class SnapshotMetadata {
     private static final int CACHED_FOLDERS = 4096;
 
     private final StoreDisk disk;
+    private final VersionHistory history;
     private final FileIO io;
     private final Map<Snapshot, SnapshotContents> contents =
             Collections.synchronizedMap(new LRUMap<>(CACHED_SNAPSHOTS));
     private final Map<String, Map<String, String[]>> hosts = Collections.synchronizedMap(new LRUMap<>(CACHED_FOLDERS));
 
-    public SnapshotMetadata(StoreDisk disk) {
+    public SnapshotMetadata(StoreDisk disk, VersionHistory history) {
         this.disk = disk;
+        this.history = history;
         this.io = new DiskFileIO(disk);
     }
 
@@ -93,7 +98,16 @@ public final class SnapshotMetadata {
     public SnapshotContents read(Snapshot snapshot) throws IOException {
         SnapshotContents table = contents.get(snapshot);
         if (table == null) {
-            table = read(snapshot, new HashSet<>());
+            try {
+                table = read(snapshot, new HashSet<>());
+            } catch (FileNotFoundException missing) {
+                // The files of a version that has expired are missing by right.
+                if (history.readable().stream()
+                        .anyMatch(version -> version.tables().containsValue(snapshot))) {
+                    throw damaged(snapshot, missing);
+                }
+                throw missing;
+            }
             contents.put(snapshot, table);
         }
         return table;
@@ -104,6 +118,11 @@ public final class SnapshotMetadata {
         Set<String> names = new HashSet<>();
         read(snapshot, names).files().forEach(file -> names.add(file.name()));
         return names;
+    }
+
+    /** Fails if the file has no checksums, and its footer contradicts the snapshot. */
+    public void requireSoundFooter(SnapshotContents.File file, StructType schema) {
+        disk.unverified(file.name()).ifPresent(path -> FooterCheck.require(path, file, schema));
     }
 
     public Path pathOf(SnapshotContents.File file) {
@@ -140,14 +159,21 @@ public final class SnapshotMetadata {
                 throw new IllegalStateException("it lists %d rows, not %d".formatted(table.rows(), snapshot.rows()));
             }
             return table;
-        } catch (UncheckedIOException failure) {
+        } catch (DiskFileIO.ReadFailure failure) {
+            if (failure.getCause() instanceof ChecksumException damage) {
+                throw damaged(snapshot, damage);
+            }
             throw failure.getCause();
-        } catch (RuntimeException damage) {
-            throw new CodedException(
-                    ErrorCode.CORRUPT_STORE,
-                    "The snapshot %s is damaged: %s".formatted(disk.path(snapshot.metadata()), damage.getMessage()),
-                    damage);
+        } catch (ChecksumException | RuntimeException damage) {
+            throw damaged(snapshot, damage);
         }
+    }
+
+    private CodedException damaged(Snapshot snapshot, Exception damage) {
+        return new CodedException(
+                ErrorCode.CORRUPT_STORE,
+                "The snapshot %s is damaged: %s".formatted(disk.path(snapshot.metadata()), damage.getMessage()),
+                damage);
     }
 
     private DataFile dataFile(SnapshotContents.File file, Schema schema) {

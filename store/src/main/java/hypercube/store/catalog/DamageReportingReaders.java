@@ -1,0 +1,64 @@
+package hypercube.store.catalog;
+
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.io.IOException;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.hadoop.fs.ChecksumException;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.connector.metric.CustomTaskMetric;
+import org.apache.spark.sql.connector.read.InputPartition;
+import org.apache.spark.sql.connector.read.PartitionReader;
+import org.apache.spark.sql.connector.read.PartitionReaderFactory;
+import org.apache.spark.sql.vectorized.ColumnarBatch;
+
+/** Makes readers that report a file which fails its checksums as {@code CORRUPT_STORE}. */
+record DamageReportingReaders(PartitionReaderFactory readers) implements PartitionReaderFactory {
+    @Override
+    public PartitionReader<InternalRow> createReader(InputPartition partition) {
+        return new Reader<>(readers.createReader(partition));
+    }
+
+    @Override
+    public PartitionReader<ColumnarBatch> createColumnarReader(InputPartition partition) {
+        return new Reader<>(readers.createColumnarReader(partition));
+    }
+
+    @Override
+    public boolean supportColumnarReads(InputPartition partition) {
+        return readers.supportColumnarReads(partition);
+    }
+
+    private record Reader<T>(PartitionReader<T> rows) implements PartitionReader<T> {
+        @Override
+        public boolean next() throws IOException {
+            try {
+                return rows.next();
+            } catch (Exception failure) {
+                ChecksumException damage = ExceptionUtils.throwableOfType(failure, ChecksumException.class);
+                if (damage == null) {
+                    throw failure;
+                }
+                throw new CodedException(
+                        ErrorCode.CORRUPT_STORE,
+                        "A file of the store is damaged. Restore it, or load its table again. " + damage.getMessage(),
+                        failure);
+            }
+        }
+
+        @Override
+        public T get() {
+            return rows.get();
+        }
+
+        @Override
+        public CustomTaskMetric[] currentMetricsValues() {
+            return rows.currentMetricsValues();
+        }
+
+        @Override
+        public void close() throws IOException {
+            rows.close();
+        }
+    }
+}
