@@ -41,6 +41,8 @@ LAYERED = {
     for name, text in read_queries("queries/layered").items()
     for number in range(2)
 }
+# These read the table `memos`, whose file takes several round trips to upload.
+BULKY = read_queries("queries/bulky")
 # These are asked only when the faults are over.
 AUDIT = read_queries("queries/audit")
 OUTLINES = {
@@ -92,6 +94,12 @@ TABLES = {
         SELECT 'region-' || i AS region, {batch} AS batch, draw(i, 8, 500)::DECIMAL(12, 2) AS smallest
         FROM range(12) rows(i)""",
 }
+# About 25 MB of text that does not compress.
+MEMOS = """
+    SELECT i AS id, {batch} AS batch, draw(i, 9, {accounts}) AS account,
+           (SELECT string_agg(sha256(concat_ws(' ', i, part, draw(0, 10, 1000000))), '') FROM range(8) parts(part)) AS memo
+    FROM range({rows}) rows(i)"""
+MEMO_ROWS = 50_000
 
 # Has no join, and depends on every column of every row: it shows whether a version is still whole.
 CONTENTS = """
@@ -105,7 +113,7 @@ CONTENTS = """
 
 
 def sql(name):
-    return CONTENTS if name == "contents" else (QUERIES | KIN | COMPOUND | SELECTIVE | LAYERED | AUDIT)[name]
+    return CONTENTS if name == "contents" else (QUERIES | KIN | COMPOUND | SELECTIVE | LAYERED | BULKY | AUDIT)[name]
 
 
 def outline(name):
@@ -137,6 +145,9 @@ class Batches:
         batch = Batch(f"batch-{number}", append, APPENDED if append else REPLACED)
         return self._write(number, batch, self.transfers // 500)
 
+    def bulky(self, number):
+        return self._write(number, Batch(f"batch-{number}", False, ("memos",)), MEMO_ROWS)
+
     def _write(self, number, batch, rows):
         with duckdb.connect(config={"threads": 1}) as db:
             salt = f"{self.seed}, {number}"
@@ -144,6 +155,7 @@ class Batches:
             for table in batch.tables:
                 path = file(self.folder, batch.key, table)
                 path.parent.mkdir(parents=True, exist_ok=True)
-                select = TABLES[table].format(batch=number, rows=rows, accounts=self.transfers // 20)
+                template = MEMOS if table == "memos" else TABLES[table]
+                select = template.format(batch=number, rows=rows, accounts=self.transfers // 20)
                 db.execute(f"COPY ({select}) TO '{path}'")
         return batch

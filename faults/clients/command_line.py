@@ -47,11 +47,11 @@ class CommandLine:
             request.reply = self._run(request, "query", *options, "--", workload.sql(name))
         return request
 
-    def night(self, name, queries, **settings):
-        """Starts the night, or resumes it. The reply identifies each result's file, to show that none is replaced."""
+    def night(self, name, queries, url=None, **settings):
+        """Starts the night, or resumes it. The reply identifies each local result's file, to show that none is replaced."""
         out = self.recorder.folder / "results" / name
-        with self.recorder.request("night", self.name, name=name, **settings) as request:
-            options = ["--out", out, *setting(**settings)]
+        with self.recorder.request("night", self.name, name=name, url=url, **settings) as request:
+            options = ["--out", url or out, *setting(**settings)]
             reply = self._run(request, "night", queries, *options, limit_seconds=2 * HANG_SECONDS)
             summary = out / "night.json"
             request.reply = reply | {

@@ -25,6 +25,7 @@ class Traffic:
         self.connect = Connect(recorder, gateways, batches.seed)
         self._cramped = cramped
         self._acknowledged = []
+        self._stored_by_nights = {}
         self._numbers = itertools.count(1)
         self._stop = threading.Event()
 
@@ -62,11 +63,12 @@ class Traffic:
         if not listing.complete:
             return
         reader = Connect(self.recorder, [self.connect.gateway], self.batches.seed)
-        stored = [request for request in self.recorder.requests if request.sent.get("url")]
+        stored = {one.id: one.sent["url"] for one in self.recorder.requests if one.kind == "query" and one.sent["url"]}
+        stored |= self._stored_by_nights
         with concurrent.futures.ThreadPoolExecutor(6) as pool:
             versions = [entry["version"] for entry in listing.reply["report"]["versions"]]
             list(pool.map(lambda version: reader.query("contents", version), versions))
-            list(pool.map(reader.fetch, stored))
+            list(pool.map(reader.fetch, stored.values(), stored))
             list(pool.map(self.command_line.query, workload.COMPOUND))
         reader.query("outgrown", reduce="false")
 
@@ -106,7 +108,7 @@ class Traffic:
         self._night(name, names, cellMemory=self._memory(name))
         self._stop.wait(15)
 
-    def _night(self, name, names, **settings):
+    def _night(self, name, names, url=None, **settings):
         """Resumes the night until it is complete."""
         queries = self.recorder.folder / "nights" / name
         for place, query in enumerate(names):
@@ -114,14 +116,31 @@ class Traffic:
             for analyst, comment in ((f"analyst-{place % 2}", ""), ("analyst-2", "-- again\n")):
                 (queries / analyst).mkdir(parents=True, exist_ok=True)
                 (queries / analyst / f"{query}.sql").write_text(comment + workload.sql(query))
+        results = [str(file.relative_to(queries).with_suffix("")) for file in queries.glob("*/*.sql")]
+        self._stored_by_nights |= {f"{name}/{result}": f"{url}/{result}" for result in results if url}
         deadline = time.time() + 2 * HANG_SECONDS
-        while not self.command_line.night(name, queries, **settings).complete and time.time() < deadline:
+        while True:
+            start = self.command_line.night(name, queries, url, **settings)
+            if url:
+                self._survey(start, results)
+            if start.complete or time.time() > deadline:
+                return
             time.sleep(1)
+
+    def _survey(self, night, results):
+        """Adds to the reply of a night to a URL what it has left there."""
+        deadline = time.time() + HANG_SECONDS
+        while not (survey := self.connect.survey(night.sent["url"], results)).complete and time.time() < deadline:
+            time.sleep(1)
+        self.recorder.amend(night, **survey.reply.get("found", {}))
+
+    def _url(self, dice):
+        return f"hdfs://hypercube/results/{self.batches.seed}-{dice.getrandbits(48):012x}"
 
     def _query(self, client, dice, queries=workload.QUERIES):
         name, workers = dice.choice(sorted(queries)), dice.choice(WORKERS)
         pinned, stored, which = dice.random() < 0.25, dice.random() < 0.2, dice.random()
-        url = f"hdfs://hypercube/results/{self.batches.seed}-{dice.getrandbits(48):012x}" if stored else None
+        url = self._url(dice) if stored else None
         return client.query(name, self._earlier(which)[1] if pinned else None, workers, url, self._memory(which))
 
     def _memory(self, seed):
