@@ -6,35 +6,69 @@ import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkThrowable;
 import org.apache.spark.sql.AnalysisException;
-import org.sparkproject.connect.grpc.StatusRuntimeException;
 
-/** What went wrong, as one code and one message, whether it was thrown here, on an executor or behind a gateway. */
+/**
+ * What went wrong, as one code and one message, whether it was thrown here, on an executor or behind a gateway.
+ *
+ * <p>A message may quote a query or its data, so nothing is ever searched for in one. A failure is known by its class, by
+ * Spark's condition, or by the start of its {@linkplain #headline headline}, which only its thrower can choose.
+ */
 public record CodedFailure(ErrorCode code, String message) {
     private static final int MAX_CAUSES = 20;
 
-    private static final Pattern STORAGE = Pattern.compile("BlockMissingException|Could not obtain block"
-            + "|SafeModeException|StandbyException|NotReplicatedYetException|minReplication nodes"
-            + "|All datanodes .* are bad|Failed to replace a bad datanode|Call From .* failed on");
+    /** What Spark puts before a failure that it passes on as text, from a task to a driver or from there to a client. */
+    private static final Pattern RELAY = Pattern.compile("^(org\\.apache\\.spark\\.Spark(SQL)?Exception: "
+            + "|Job aborted due to stage failure: |Exiting due to error from cluster scheduler: "
+            + "|Task \\d+ in stage \\S+ failed \\d+ times, most recent failure: "
+            + "|Lost task \\S+ in stage \\S+ \\(TID \\d+\\) \\(\\S+ executor \\S+\\): )+");
+
+    private static final String GRPC_STATUS = "\\S+\\.StatusRuntimeException: ";
+
+    /** One of our exceptions, a gateway's refusal of a request, or the reason for which a gateway has cancelled a job. */
+    private static final Pattern CODED = Pattern.compile("(?:hypercube\\.(?:store\\.error|core\\.report)\\.\\w+: |"
+            + GRPC_STATUS + "(?:UNAUTHENTICATED|PERMISSION_DENIED|ABORTED|RESOURCE_EXHAUSTED): "
+            + "|\\[SPARK_JOB_CANCELLED] Job \\d+ cancelled )"
+            + Stream.of(ErrorCode.values()).map(Enum::name).collect(Collectors.joining("|", "\\[(", ")] (.*)")));
+
+    private static final Pattern STORAGE =
+            Pattern.compile("\\S+\\.(BlockMissing|SafeMode|Standby|NotReplicatedYet)Exception\\b"
+                    + "|\\S+IOException\\)?: (Could not obtain block|File \\S+ could only be .* minReplication nodes"
+                    + "|All datanodes .* are bad|Failed to replace a bad datanode)"
+                    + "|(java|org\\.apache\\.hadoop)\\.(io|net)\\.\\w+: Call From \\S+ to \\S+ failed on");
     private static final Pattern BAD_SETTING =
-            Pattern.compile("IllegalArgumentException: spark\\.hypercube\\.\\w+ must be |\\[INVALID_CONF_VALUE");
-    private static final Pattern LOST_GATEWAY = Pattern.compile("\\b(UNAVAILABLE|DEADLINE_EXCEEDED):"
-            + "|RETRIES_EXCEEDED|INVALID_HANDLE\\.|INTERNAL: (RST_STREAM|Encountered end-of-stream|Connection closed)"
-            + "|StatusRuntimeException: (UNKNOWN\\b|INTERNAL: (http2 exception|Abrupt GOAWAY))");
+            Pattern.compile("\\S+IllegalArgumentException: (spark\\.hypercube\\.\\w+ must be |\\[INVALID_CONF_VALUE)");
+    private static final Pattern LOST_GATEWAY =
+            Pattern.compile(GRPC_STATUS + "(UNAVAILABLE|DEADLINE_EXCEEDED|UNKNOWN|INTERNAL|CANCELLED)\\b"
+                    + "|\\[RETRIES_EXCEEDED]|\\[INVALID_HANDLE\\.");
+    private static final Pattern CANCELLED = Pattern.compile("\\[(OPERATION_CANCELED|SPARK_JOB_CANCELLED)]");
+    private static final Pattern LOST_WORKERS = Pattern.compile("ExecutorLostFailure|\\S*FetchFailed"
+            + "|\\w+Stage \\d+ \\(.*\\) has failed the maximum allowable number|Master removed our application");
+
+    /** Java tells ENOSPC from other failures to write only by the system's own words, with which the message ends. */
+    private static final Pattern FULL_DISK = Pattern.compile(
+            "\\S+(I[Oo]Exception\\)?|FileSystemException|SparkOutOfMemoryError): (.*: )?No space left on device\\.?( SQLSTATE: \\w+)?$"
+                    + "|java\\.io\\.FileNotFoundException: /.* \\(No space left on device\\)$",
+            Pattern.MULTILINE);
 
     /** Nothing but stopping interrupts the thread that creates and serialises tasks. */
-    private static final Pattern STOPPED_SPARK = Pattern.compile("stopped SparkContext|Spark was stopped"
-            + "|SparkContext (was shut down|has been shutdown)|Task (creation|serialization) failed: \\S*Interrupt");
+    private static final Pattern STOPPED_SPARK = Pattern.compile("java\\.lang\\.IllegalStateException: "
+            + "(Cannot call methods on a stopped SparkContext|SparkContext has been shutdown|Spark was stopped)"
+            + "|(Job \\d+|Stage) cancelled because SparkContext was shut down"
+            + "|Task (creation|serialization) failed: \\S*Interrupt");
 
     public static CodedFailure of(Throwable thrown) {
-        List<Throwable> causes = Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
-                .limit(MAX_CAUSES)
-                .toList();
+        List<Throwable> causes = causesOf(thrown);
         return CodedException.in(thrown)
-                .map(coded -> new CodedFailure(coded.code(), coded.reason()))
+                .flatMap(CodedFailure::statedBy)
+                .or(() -> causes.stream()
+                        .flatMap(cause -> statedBy(cause).stream())
+                        .findFirst())
                 .or(() -> causes.stream()
                         .filter(CertificateException.class::isInstance)
                         .findFirst()
@@ -43,6 +77,22 @@ public record CodedFailure(ErrorCode code, String message) {
                         .flatMap(cause -> recognise(cause).stream())
                         .findFirst())
                 .orElseGet(() -> new CodedFailure(ErrorCode.FAILED, firstLine(thrown)));
+    }
+
+    /** The code that our own code gave to this very failure, here or at a gateway. Its causes do not count. */
+    public static Optional<CodedFailure> statedBy(Throwable thrown) {
+        if (thrown instanceof CodedException coded) {
+            return found(coded.code(), coded.reason());
+        }
+        Matcher coded = CODED.matcher(headline(thrown));
+        return coded.lookingAt() ? found(ErrorCode.valueOf(coded.group(1)), coded.group(2)) : Optional.empty();
+    }
+
+    /** Whether a write has found no room, as opposed to a query that was refused because it would find none. */
+    public static boolean isFullDisk(Throwable thrown) {
+        return causesOf(thrown).stream()
+                .flatMap(cause -> Stream.concat(Stream.of(cause), Stream.of(cause.getSuppressed())))
+                .anyMatch(cause -> begins(cause, FULL_DISK));
     }
 
     public static CodedFailure ofStoppingGateway(Throwable thrown) {
@@ -67,40 +117,49 @@ public record CodedFailure(ErrorCode code, String message) {
     }
 
     private static Optional<CodedFailure> recognise(Throwable cause) {
-        String text = cause.toString();
-        if (LOST_GATEWAY.matcher(text).find()) {
-            return found(ErrorCode.GATEWAY_UNAVAILABLE, "The gateway does not answer: " + firstLine(cause));
-        }
-        if (STOPPED_SPARK.matcher(text).find()) {
-            return Optional.of(ofStoppingGateway(cause));
-        }
         if (cause instanceof AnalysisException analysis) {
             return found(ErrorCode.BAD_SQL, gist(analysis.getMessage()));
         }
-        if (BAD_SETTING.matcher(text).find()) {
+        if (begins(cause, LOST_GATEWAY)) {
+            return found(ErrorCode.GATEWAY_UNAVAILABLE, "The gateway does not answer: " + firstLine(cause));
+        }
+        if (begins(cause, STOPPED_SPARK)) {
+            return Optional.of(ofStoppingGateway(cause));
+        }
+        if (begins(cause, BAD_SETTING)) {
             return found(ErrorCode.BAD_OPTION, firstLine(cause));
         }
-        if (cause instanceof InterruptedException
-                || text.matches("(?s).*\\[(OPERATION_CANCELED|SPARK_JOB_CANCELLED)].*")) {
+        if (cause instanceof InterruptedException || begins(cause, CANCELLED)) {
             return found(ErrorCode.CANCELLED, "The query was cancelled.");
         }
-        // Java tells ENOSPC from other failures to write only by the system's own words.
-        if (text.contains("No space left on device")) {
+        if (begins(cause, FULL_DISK)) {
             return found(ErrorCode.DISK_FULL, "A disk is full: " + firstLine(cause));
         }
-        if (STORAGE.matcher(text).find()) {
+        if (begins(cause, STORAGE)) {
             return found(ErrorCode.STORAGE_UNAVAILABLE, "Too few storage nodes answer: " + firstLine(cause));
         }
-        if (text.matches("(?s).*(ExecutorLostFailure|FetchFailed|Master removed our application).*")) {
+        if (begins(cause, LOST_WORKERS)) {
             return found(ErrorCode.WORKERS_LOST, "Workers kept failing under the query: " + firstLine(cause));
         }
         if (cause instanceof SparkThrowable spark && isDataError(spark)) {
             return found(ErrorCode.BAD_SQL, gist(cause.getMessage()));
         }
-        if (cause instanceof StatusRuntimeException && text.contains("CANCELLED:")) {
-            return found(ErrorCode.GATEWAY_UNAVAILABLE, "The connection to the gateway broke: " + firstLine(cause));
-        }
         return Optional.empty();
+    }
+
+    private static List<Throwable> causesOf(Throwable thrown) {
+        return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+                .limit(MAX_CAUSES)
+                .toList();
+    }
+
+    private static boolean begins(Throwable failure, Pattern words) {
+        return words.matcher(headline(failure)).lookingAt();
+    }
+
+    /** A failure as it was first described: its class's name and its message, or else Spark's own words. */
+    private static String headline(Throwable failure) {
+        return RELAY.matcher(failure.toString()).replaceFirst("");
     }
 
     private static CodedFailure untrusted(Throwable certificate) {

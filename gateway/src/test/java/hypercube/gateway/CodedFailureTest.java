@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("slow")
 class CodedFailureTest {
@@ -90,6 +92,29 @@ class CodedFailureTest {
         assertLost(() -> {
             throw new SparkException("org.sparkproject.connect.grpc.StatusRuntimeException: UNKNOWN: channel closed");
         });
+    }
+
+    /** Spark passes on the text alone of a failure that it cannot serialise, and of each that it sends to a client. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            MALFORMED_CSV | hypercube.store.error.CodedException: [MALFORMED_CSV] a.csv, line 2: [FAILED] y
+            SLACK_EXHAUSTED | hypercube.core.report.RetryBudgetExhaustedException: [SLACK_EXHAUSTED] Too much.
+            WORKERS_LOST | ExecutorLostFailure (executor 1 exited caused by one of the running tasks)
+            DISK_FULL | java.io.IOException: No space left on device
+            DISK_FULL | java.nio.file.FileSystemException: /tmp/a: No space left on device
+            DISK_FULL | java.io.FileNotFoundException: /tmp/a (No space left on device)
+            STORAGE_UNAVAILABLE | org.apache.hadoop.hdfs.BlockMissingException: Could not obtain block: 1
+            STORAGE_UNAVAILABLE | org.apache.hadoop.ipc.RemoteException(org.apache.hadoop.ipc.StandbyException): No.
+            STORAGE_UNAVAILABLE | java.net.ConnectException: Call From a/10.0.0.1 to b:8020 failed on connection
+            FAILED | java.io.FileNotFoundException: File does not exist: /a (No space left on device)
+            FAILED | java.lang.RuntimeException: [BAD_CREDENTIALS] UNAVAILABLE: No space left on device
+            """)
+    void aFailureThatArrivesAsTextIsKnownByItsStart(ErrorCode code, String text) {
+        var aborted = new SparkException("Job aborted due to stage failure: Task 0 in stage 1.0 failed 4 times, "
+                + "most recent failure: Lost task 0.3 in stage 1.0 (TID 7) (10.0.0.1 executor 1): " + text
+                + "\n\tat a.B");
+        assertEquals(code, CodedFailure.of(aborted).code());
+        assertEquals(code == ErrorCode.DISK_FULL, CodedFailure.isFullDisk(aborted));
     }
 
     private static void assertLost(Executable query) {

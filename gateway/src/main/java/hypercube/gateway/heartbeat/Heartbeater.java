@@ -1,5 +1,6 @@
 package hypercube.gateway.heartbeat;
 
+import hypercube.gateway.CodedFailure;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.heartbeat.HeartbeatMessage.Address;
 import hypercube.gateway.heartbeat.HeartbeatMessage.Beat;
@@ -61,7 +62,7 @@ final class Heartbeater implements ExecutorPlugin {
      */
     @Override
     public synchronized void onTaskFailed(TaskFailedReason reason) {
-        if (reason instanceof ExceptionFailure && reason.toErrorString().contains("No space left on device")) {
+        if (reason instanceof ExceptionFailure failure && failure.exception().exists(CodedFailure::isFullDisk)) {
             try {
                 long held = folders.stream().mapToLong(FileUtils::sizeOf).sum();
                 if (gateway.ask(new MayLeave(here.executor(), held)).equals(true)) {

@@ -54,7 +54,8 @@ record Procedure(String name, String description, UserRole role, List<ProcedureP
         }
         try {
             return body.answer(call);
-        } catch (Exception e) {
+        } catch (Throwable e) {
+            // Spark answers an Error, such as a stack overflow, with the status of a broken connection.
             throw e instanceof CodedException coded ? coded : CodedFailure.of(e).exception(e);
         }
     }

@@ -7,13 +7,10 @@ import org.junit.jupiter.api.Test;
 
 class CodedExceptionTest {
     @Test
-    void theCodeAndReasonSurviveAsText() {
+    void aCodeIsFoundAmongTheCausesAndNeverInTheirText() {
         CodedException thrown = new CodedException(ErrorCode.MALFORMED_CSV, "a.csv, line 2: 'x\n[FAILED] y'.");
-        Exception received = new Exception("[SPARK_ERROR] Job aborted: " + thrown + "\n\tat some.Frame");
-        CodedException found =
-                CodedException.in(new RuntimeException("wrapped", received)).orElseThrow();
-        assertEquals(thrown.getMessage(), found.getMessage());
-        assertEquals(2, found.code().exitCode());
-        assertEquals(Optional.empty(), CodedException.in(new Exception("[TASK_FAILED] not ours")));
+        assertEquals("[MALFORMED_CSV] a.csv, line 2: 'x [FAILED] y'.", thrown.getMessage());
+        assertEquals(Optional.of(thrown), CodedException.in(new RuntimeException("wrapped", thrown)));
+        assertEquals(Optional.empty(), CodedException.in(new Exception("Cannot cast '" + thrown + "'")));
     }
 }

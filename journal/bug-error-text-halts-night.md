@@ -1,0 +1,11 @@
+# Text in a query or in its data decided an error's code, and halted a night
+
+**How it showed.** A failed cast of the value '[BAD_CREDENTIALS] wrong PIN', or a misspelt column beside the constant 'RETRIES_EXCEEDED', left good queries without a result. So did a query that overflowed the stack while it was checked, and one that failed when it was checked again after a failover.
+
+**Cause.** `CodedException` and `CodedFailure` searched whole messages for our codes and for gRPC's, Spark's and HDFS's words. An executor searched its tasks' failures for a full disk in the same way. Spark answers an `Error` with the status of a broken connection. A failed hint failed the new session.
+
+**Fix.** Nothing is searched for. A failure is known by its class, or by the start of its headline, which is its class's name and its thrower's own words once Spark's fixed prefixes are removed. A procedure gives every `Throwable` a code. A hint fails the session only if the gateway is lost.
+
+**Test.** `ProceduresTest.noTextOfAQueryOrOfItsDataDecidesACode`, `CodedExceptionTest`, `CodedFailureTest.aFailureThatArrivesAsTextIsKnownByItsStart`, and `RemoteCommandsTest.aNightsBadQueriesFailAloneWhateverTheirErrorsSay` and `aQueryThatHasGoneBadFailsAloneAfterAFailover`.
+
+**Cost.** A failure that is wrapped by quoting its message, without its cause, now has the code `FAILED`.
