@@ -95,6 +95,15 @@ public final class GatewaySession {
         }
     }
 
+    /**
+     * Whether a request's failure is the gateway's own coded answer to it. Any other failure, such as a broken connection,
+     * a damaged reply or an interruption, says nothing about what became of the request.
+     */
+    public static boolean isAnswer(RuntimeException failed) {
+        return failed.getCause() != null
+                && CodedFailure.statedBy(failed.getCause()).isPresent();
+    }
+
     public boolean isLost() {
         return loss != null;
     }
@@ -141,7 +150,7 @@ public final class GatewaySession {
                 giveUp(failure.message());
                 throw loss;
             }
-            throw failure.exception();
+            throw failure.exception(failed.getCause());
         } finally {
             awaited.remove(reply);
         }

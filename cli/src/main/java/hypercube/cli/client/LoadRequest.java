@@ -19,7 +19,10 @@ import java.util.function.UnaryOperator;
 
 /** A request for one new version. It always has a key, so it is safe to repeat at another gateway. */
 public record LoadRequest(List<LoadSourceArgument> sources, boolean append, String key) {
-    /** Returns the version once it is saved. */
+    /**
+     * Returns the version once it is saved. An attempt that has been sent is in doubt until a gateway gives the version, or
+     * the attempt's own gateway answers that nothing was published. Doubt that remains is thrown as OUTCOME_UNKNOWN.
+     */
     public long run(FailoverSession gateways, ProgressWatcher watcher) {
         // A repeat does not look at its files, which may be gone by now.
         if (sources.stream().anyMatch(source -> source.needsUpload(gateways))) {
@@ -37,8 +40,14 @@ public record LoadRequest(List<LoadSourceArgument> sources, boolean append, Stri
                 var id = UUID.randomUUID().toString();
                 try {
                     return watcher.follow(gateway, id, () -> send(located, gateway, id));
-                } finally {
-                    inDoubt.compareAndSet(false, gateway.isLost());
+                } catch (RuntimeException failed) {
+                    if (!GatewaySession.isAnswer(failed)) {
+                        inDoubt.set(true);
+                        if (!gateways.isEmbedded()) {
+                            gateway.giveUp("its answer to a load did not arrive");
+                        }
+                    }
+                    throw failed;
                 }
             });
         } catch (RuntimeException thrown) {

@@ -8,6 +8,7 @@ import hypercube.cli.client.PublishedVersion;
 import hypercube.cli.client.QueryRequest;
 import hypercube.cli.terminal.ProgressLine;
 import hypercube.cli.terminal.ResultTable;
+import hypercube.gateway.CodedFailure;
 import hypercube.gateway.result.PrintableRows;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
@@ -117,7 +119,7 @@ public final class ShellInterpreter {
         if (QUERIES.contains(verb)) {
             query(sql);
         } else if (REPEATABLE.contains(verb) || PINNING.matcher(sql).lookingAt()) {
-            print(inSession(gateway -> statement(sql, gateway)));
+            print(inSession(gateway -> statement(sql, gateway, () -> {})));
         } else {
             printReceipt(atMostOnce(sql));
         }
@@ -142,18 +144,26 @@ public final class ShellInterpreter {
         });
     }
 
+    /** A failure leaves the statement in doubt, unless it is the gateway's refusal or a mistake in the statement itself. */
     private ResultTable atMostOnce(String sql) {
         var gateway = inSession(ready -> ready);
+        var accepted = new AtomicBoolean();
         try {
-            return statement(sql, gateway);
-        } catch (CodedException failed) {
-            if (failed.code() != ErrorCode.GATEWAY_UNAVAILABLE) {
+            return statement(sql, gateway, () -> accepted.set(true));
+        } catch (RuntimeException failed) {
+            var failure = CodedFailure.of(failed);
+            boolean mistake = failure.code() == ErrorCode.BAD_SQL;
+            // A call has run by the time it is accepted. A query within EXECUTE IMMEDIATE runs only when it is read.
+            boolean certain = accepted.get()
+                    ? mistake && !StatementSplitter.verbOf(sql).equals("call")
+                    : mistake || GatewaySession.isAnswer(failed);
+            if (certain) {
                 throw failed;
             }
             throw new CodedException(
                     ErrorCode.OUTCOME_UNKNOWN,
-                    "The statement may have taken effect. Repeat a load only with its key. (%s)"
-                            .formatted(failed.reason()));
+                    "The statement may have taken effect. Repeat a load only with its key, or if .versions lacks it. (%s)"
+                            .formatted(failure.message()));
         }
     }
 
@@ -166,17 +176,18 @@ public final class ShellInterpreter {
         progress.note(preview.summary());
     }
 
-    private ResultTable statement(String sql, GatewaySession gateway) {
+    private ResultTable statement(String sql, GatewaySession gateway, Runnable whenAccepted) {
         busyWith = gateway;
         try {
             return log.record(
                     gateway,
                     sql,
-                    () -> gateway.withResultOf(
-                            sql,
-                            result -> ResultTable.of(
-                                    List.of(result.columns()),
-                                    PrintableRows.of(result).collectAsList())));
+                    () -> gateway.withResultOf(sql, result -> {
+                        whenAccepted.run();
+                        return ResultTable.of(
+                                List.of(result.columns()),
+                                PrintableRows.of(result).collectAsList());
+                    }));
         } finally {
             busyWith = null;
         }

@@ -203,6 +203,39 @@ class FailoverTest {
                         .code());
     }
 
+    /** Spark answers Ctrl-C in the same words whether or not the procedure has already published something. */
+    @Test
+    void soMayOneThatIsInterrupted() {
+        var busy = new Client("");
+        var call = CompletableFuture.supplyAsync(
+                () -> failureOf(busy, "CALL run('SELECT sum(hash(id)) FROM range(0, 1e15, 1, 1)', id => 'stopped')"));
+        var operator = new Client("");
+        while (!operator.ask("CALL status('stopped', 100)").startsWith("running")) {
+            assertTrue(!call.isDone(), () -> call.join().message());
+        }
+        busy.interpreter.cancel();
+        assertEquals(ErrorCode.OUTCOME_UNKNOWN, call.join().code());
+    }
+
+    @Test
+    void aStatementThatItsGatewayRejectsIsNotInDoubt() {
+        var client = new Client("");
+        assertEquals(
+                ErrorCode.FILE_NOT_FOUND,
+                failureOf(client, "CALL load(map('v', array('/nowhere.csv')))").code());
+        assertEquals(ErrorCode.BAD_SQL, failureOf(client, "CALL load()").code());
+        assertEquals(
+                ErrorCode.BAD_SQL,
+                failureOf(client, "SELEC 'UNAVAILABLE: [DISK_FULL] no'").code());
+        assertEquals(
+                ErrorCode.BAD_SQL,
+                failureOf(client, "EXECUTE IMMEDIATE 'SELECT 1 / (x - x) FROM t'")
+                        .code());
+        assertEquals(
+                ErrorCode.BAD_OPTION,
+                failureOf(client, "SET spark.sql.ansi.enabled=perhaps").code());
+    }
+
     /** Only a remote client looks columns up by their names, and this class has a gateway at hand. */
     @Test
     void aResultMayHaveTwoColumnsOfOneName() {

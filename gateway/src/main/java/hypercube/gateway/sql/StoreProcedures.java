@@ -30,11 +30,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.catalyst.util.ArrayData;
 import org.apache.spark.sql.catalyst.util.MapData;
+import org.slf4j.LoggerFactory;
 
 /** The procedures that make, list, pin and expire load versions. */
 final class StoreProcedures {
@@ -90,6 +92,12 @@ final class StoreProcedures {
                     List.of(optional("name", StringType)),
                     StoreProcedures::unpin),
             new Procedure(
+                    "read_context",
+                    "Tells which load made a version, and the session's time zone, for a client that finds earlier results.",
+                    ANALYST,
+                    List.of(required("version", LongType)),
+                    StoreProcedures::readContext),
+            new Procedure(
                     "expire",
                     "Expires old versions that nobody reads, and collects what crashed loads left.",
                     OPERATOR,
@@ -106,13 +114,24 @@ final class StoreProcedures {
         String text = load.sources().stream()
                 .map(source -> source.table() + "=" + source.path())
                 .collect(Collectors.joining(" ", load.mode() + " ", ""));
-        return call.tracked(text, run -> {
-            run.admit();
-            long version = store(call).load(call.session(), load).number();
-            run.query().note("version", version);
-            VersionScope.unsettle(call.session().sparkContext());
-            return ProcedureResult.row("version BIGINT", version);
-        });
+        var saved = new AtomicReference<ProcedureResult>();
+        try {
+            return call.tracked(text, run -> {
+                run.admit();
+                long version = store(call).load(call.session(), load).number();
+                saved.set(ProcedureResult.row("version BIGINT", version));
+                run.query().note("version", version);
+                VersionScope.unsettle(call.session().sparkContext());
+                return saved.get();
+            });
+        } catch (RuntimeException | Error failed) {
+            // To the client a failure means that nothing was published.
+            if (saved.get() == null) {
+                throw failed;
+            }
+            LoggerFactory.getLogger(StoreProcedures.class).warn("Cannot tidy up after a saved load", failed);
+            return saved.get();
+        }
     }
 
     private static ProcedureResult loaded(ProcedureCall call) {
@@ -200,6 +219,14 @@ final class StoreProcedures {
         call.session().conf().unset(VersionCatalog.VERSION);
         VersionScope.unsettle(call.session().sparkContext());
         return ProcedureResult.row("unpinned BOOLEAN", true);
+    }
+
+    /** Every store numbers its versions from 1, but no two loads anywhere have one id. */
+    private static ProcedureResult readContext(ProcedureCall call) {
+        return ProcedureResult.row(
+                "load STRING, time_zone STRING",
+                store(call).version(call.need("version", Long.class)).load(),
+                call.session().sessionState().conf().sessionLocalTimeZone());
     }
 
     /** A pin with a name of its own can be renewed or let go from another session, on any gateway. */
