@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hypercube.cli.client.FailoverSession;
+import hypercube.cli.client.GatewaySession;
 import hypercube.cli.client.LocalResultFolder;
 import hypercube.cli.client.PreviewReply;
 import hypercube.cli.client.ProgressWatcher;
@@ -11,14 +12,16 @@ import hypercube.cli.client.QueryRequest;
 import hypercube.cli.client.ResultDestination;
 import hypercube.cli.client.StagingFolder;
 import hypercube.cli.terminal.ResultTable;
+import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -110,18 +113,41 @@ final class QueryCommand extends ClientCommand {
         });
     }
 
+    /**
+     * Each attempt has an id of its own, since the id names its files on the cluster. A gateway that was given up on may
+     * publish to a URL at any moment, so a report with any of these ids is this command's result.
+     */
     private ObjectNode publish(
             String sql, ResultDestination destination, FailoverSession gateways, ProgressWatcher watcher) {
-        var run = QueryRequest.of(sql).announced();
-        var tried = new AtomicBoolean();
+        var ids = new HashSet<String>();
+        Supplier<Optional<ObjectNode>> ownResult = () -> destination
+                .report(gateways)
+                .filter(report -> ids.contains(report.path("id").asText()));
         return gateways.withFailover(gateway -> {
-            // A gateway may have been lost between publishing and saying so.
-            var published = tried.getAndSet(true) ? destination.report(gateways) : Optional.<ObjectNode>empty();
-            return published
-                    .filter(report -> report.path("id").asText().equals(run.id()))
-                    .orElseGet(() ->
-                            watcher.follow(gateway, run.id(), () -> destination.publish(gateway, run, stopwatch())));
+            var published = ids.isEmpty() ? Optional.<ObjectNode>empty() : ownResult.get();
+            if (published.isPresent()) {
+                return published.get();
+            }
+            var run = QueryRequest.of(sql).announced();
+            ids.add(run.id());
+            try {
+                return watcher.follow(gateway, run.id(), () -> destination.publish(gateway, run, stopwatch()));
+            } catch (RuntimeException failed) {
+                if (gateway.isLost() || ids.size() == 1 && rulesOutAResult(failed)) {
+                    throw failed;
+                }
+                try {
+                    return ownResult.get().orElseThrow();
+                } catch (RuntimeException noneFound) {
+                    throw failed;
+                }
+            }
         });
+    }
+
+    /** A damaged reply does not, and nor does a folder that exists, since a repeated rename may meet its own result. */
+    private static boolean rulesOutAResult(RuntimeException failed) {
+        return GatewaySession.isAnswer(failed) && CodedFailure.of(failed).code() != ErrorCode.OUTPUT_EXISTS;
     }
 
     /** Starts now, and when it is given a report, puts the times of all runs so far into it. */
