@@ -18,6 +18,7 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
+import org.apache.spark.sql.catalyst.expressions.RuntimeReplaceable;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationDef;
 import org.apache.spark.sql.catalyst.plans.logical.CTERelationRef;
 import org.apache.spark.sql.catalyst.plans.logical.Sample;
@@ -138,11 +139,13 @@ final class PlanDigest {
     private static boolean varies(Product node) {
         return node instanceof Sample
                 || node instanceof Cast cast && mayReadTheClock(cast)
+                || node instanceof RuntimeReplaceable function
+                        && function.replacement().exists(part -> part instanceof Cast cast && mayReadTheClock(cast))
                 || node instanceof Expression expression
                         && (!expression.deterministic() || expression.containsPattern(TreePattern.CURRENT_LIKE()));
     }
 
-    /** Spark casts the constants 'now', 'today' and their like to the time at which the query runs. */
+    /** Spark casts the constants 'now', 'today' and their like to the time at which the query runs, in to_date too. */
     private static boolean mayReadTheClock(Cast cast) {
         Expression text = cast.child();
         if (!(cast.dataType() instanceof DatetimeType && text.dataType() instanceof StringType && text.foldable())) {

@@ -94,6 +94,9 @@ class PlanDigestTest {
                 "VALUES (now())",
                 "SELECT 'now'::TIMESTAMP",
                 "SELECT concat('to', 'day')::DATE",
+                "SELECT to_date('yesterday')",
+                "SELECT to_timestamp('now')",
+                "SELECT try_to_timestamp('now')",
                 "FROM t TABLESAMPLE (50 PERCENT)",
                 "SELECT * FROM t WHERE EXISTS (SELECT * FROM u WHERE a > rand())",
                 "WITH w AS (SELECT now()) FROM w"
