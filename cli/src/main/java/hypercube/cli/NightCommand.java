@@ -90,7 +90,8 @@ final class NightCommand extends ClientCommand {
     @Override
     void run(Console console, FailoverSession gateways, ProgressWatcher watcher) throws IOException {
         var terms = new BatchOptions(
-                Optional.ofNullable(options.version),
+                options.chosenVersion(),
+                options.settings,
                 Optional.ofNullable(deadline),
                 options.pairwise,
                 options.reduces(),

@@ -1,10 +1,12 @@
 package hypercube.cli;
 
 import hypercube.cli.client.FailoverSession;
+import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** The options that say how queries are run. Each becomes a setting of the session. */
@@ -31,6 +33,12 @@ final class QueryOptions {
 
     @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A session setting; see docs/settings.md.")
     Map<String, String> settings = new LinkedHashMap<>();
+
+    /** Empty for the latest. As in the session, --version outweighs the setting. */
+    Optional<Long> chosenVersion() {
+        return Optional.ofNullable(version)
+                .or(() -> VersionCatalog.numberIn(settings.getOrDefault(VersionCatalog.VERSION, "")));
+    }
 
     boolean reduces() {
         return !noReduce && !"false".equalsIgnoreCase(settings.get(REDUCE));

@@ -76,7 +76,8 @@ class EqualQueriesTest {
                 terminal.json("night", "batch", "--out", "out", "--no-share").findValues("copied_from"));
 
         remove("out/bob/paths");
-        terminal.json("night", "batch", "--out", "out", "--set", "spark.sql.ansi.enabled=false");
+        var resumed = terminal.run("night", "batch", "--out", "out", "--set", "spark.sql.ansi.enabled=false");
+        assertTrue(resumed.with(1).err().contains("ada/paths holds the result of another"), resumed.err());
         assertFalse(report("bob/paths").has("copied_from"));
     }
 

@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
@@ -116,6 +117,23 @@ public final class GatewayFiles {
         FileUtil.rename(of(file), draft, file, Rename.OVERWRITE);
     }
 
+    /** Of several callers at once, one writes the file, and it appears whole. */
+    public static void createIfAbsent(Path file, String text) throws IOException {
+        var draft = new Path(file.getParent(), "." + UUID.randomUUID());
+        write(draft, text.getBytes(StandardCharsets.UTF_8));
+        try {
+            if (of(file) instanceof PlainLocalFileSystem local) {
+                local.linkOrRename(draft, file);
+            } else {
+                rename(draft, file);
+            }
+        } catch (FileAlreadyExistsException anotherWasFirst) {
+            // Its text stays.
+        } finally {
+            of(file).delete(draft, false);
+        }
+    }
+
     public static byte[] read(Path file, long offset, int maxBytes) throws IOException {
         try (var in = of(file).open(file)) {
             in.seek(offset);
@@ -133,6 +151,15 @@ public final class GatewayFiles {
                 initialize(URI.create("file:///"), HADOOP);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
+            }
+        }
+
+        /** Only a link fails atomically if its name is taken. The rename reports that, and serves where there are no links. */
+        void linkOrRename(Path source, Path target) throws IOException {
+            try {
+                Files.createLink(pathToFile(target).toPath(), pathToFile(source).toPath());
+            } catch (FileSystemException takenOrUnsupported) {
+                rename(source, target, Rename.NONE);
             }
         }
 

@@ -50,6 +50,12 @@ public record ClusterResultFolder(String url) implements ResultDestination {
     }
 
     @Override
+    public void writeIfAbsent(FailoverSession gateways, String file, String text) {
+        var arguments = Map.of("url", resolve(file).url, "text", text, "if_absent", true);
+        gateways.withFailover(gateway -> gateway.call("save", arguments));
+    }
+
+    @Override
     public String toString() {
         return url;
     }

@@ -1,10 +1,10 @@
 package hypercube.cli.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hypercube.gateway.Json;
+import hypercube.gateway.result.ResultParts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,37 +19,41 @@ import org.apache.spark.sql.Row;
  * A folder on this machine. A small result comes back with the query's answer, so it costs no second round trip; the
  * parts of a large one are fetched side by side. Only this process publishes, so a gateway that was given up on
  * cannot publish behind its back.
+ *
+ * @param root the command's {@code --out}, which is this folder or a night's folder above it
  */
-public record LocalResultFolder(Path path) implements ResultDestination {
+public record LocalResultFolder(Path path, Path root) implements ResultDestination {
     private static final int PARTS_AT_ONCE = 4;
+
+    public LocalResultFolder(Path path) {
+        this(path, path);
+    }
 
     @Override
     public LocalResultFolder resolve(String relativePath) {
-        return new LocalResultFolder(path.resolve(relativePath));
+        return new LocalResultFolder(path.resolve(relativePath), root);
     }
 
     @Override
     public ObjectNode publish(GatewaySession gateway, QueryRequest query, Consumer<ObjectNode> review) {
-        try (var staging = StagingFolder.of(path)) {
+        try (var staging = StagingFolder.of(path, root)) {
             Row answer = gateway.call("run", query.arguments()).get(0);
             var report = Json.read(answer.getAs("report"), ObjectNode.class);
-            staging.append(partName(0), answer.getAs("parquet"));
+            staging.append(ResultParts.name(0), answer.getAs("parquet"));
             fetchParts(gateway, query.id(), report.path("parts").asInt(), staging);
             review.accept(report);
-            staging.append(REPORT, Json.write(report).getBytes(UTF_8));
-            staging.publish();
+            staging.publishWith(report);
             return report;
         }
     }
 
     @Override
     public ObjectNode publishCopy(GatewaySession gateway, String original, String copy, ObjectNode report) {
-        try (var draft = StagingFolder.of(path.resolve(copy))) {
+        try (var draft = StagingFolder.of(path.resolve(copy), root)) {
             for (int part = 0; part <= report.path("parts").asInt(); part++) {
-                draft.copyIn(path.resolve(original).resolve(partName(part)));
+                draft.copyIn(path.resolve(original).resolve(ResultParts.name(part)));
             }
-            draft.append(REPORT, Json.write(report).getBytes(UTF_8));
-            draft.publish();
+            draft.publishWith(report);
             return report;
         }
     }
@@ -78,6 +82,13 @@ public record LocalResultFolder(Path path) implements ResultDestination {
     }
 
     @Override
+    public void writeIfAbsent(FailoverSession gateways, String file, String text) {
+        if (!Files.exists(path.resolve(file))) {
+            write(gateways, file, text);
+        }
+    }
+
+    @Override
     public String toString() {
         return path.toString();
     }
@@ -94,7 +105,7 @@ public record LocalResultFolder(Path path) implements ResultDestination {
                     if (bytes.length == 0) {
                         return;
                     }
-                    staging.append(partName(part + 1), bytes);
+                    staging.append(ResultParts.name(part + 1), bytes);
                     offset += bytes.length;
                 }
             });
@@ -103,9 +114,5 @@ public record LocalResultFolder(Path path) implements ResultDestination {
                     .exceptionally(leftToExpire -> null)
                     .join();
         }
-    }
-
-    private static String partName(int number) {
-        return "part-%05d.parquet".formatted(number);
     }
 }

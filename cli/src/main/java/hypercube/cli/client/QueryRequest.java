@@ -8,15 +8,20 @@ import java.util.UUID;
 
 /**
  * One run of a query, as the arguments of the gateway's {@code run} and {@code show}. Its id is new for each run, and
- * begins with a hash of the text, so a report tells which text it answers.
+ * begins with a hash of the text and its context, so a report tells which question it answers.
  */
 public record QueryRequest(Map<String, Object> arguments) {
     public static QueryRequest of(String sql) {
-        return new QueryRequest(Map.of("sql", sql, "id", fingerprint(sql) + "-" + UUID.randomUUID()));
+        return of(sql, "");
     }
 
-    public static boolean isRunOf(String sql, String id) {
-        return id.startsWith(fingerprint(sql) + "-");
+    /** @param context describes whatever else decides the answer */
+    public static QueryRequest of(String sql, String context) {
+        return new QueryRequest(Map.of("sql", sql, "id", fingerprint(sql, context) + "-" + UUID.randomUUID()));
+    }
+
+    public static boolean isRunOf(String sql, String context, String id) {
+        return id.startsWith(fingerprint(sql, context) + "-");
     }
 
     public String id() {
@@ -34,9 +39,9 @@ public record QueryRequest(Map<String, Object> arguments) {
         return new QueryRequest(Map.copyOf(more));
     }
 
-    private static String fingerprint(String sql) {
+    private static String fingerprint(String sql, String context) {
         return Hashing.sha256()
-                .hashString(sql, StandardCharsets.UTF_8)
+                .hashString(context + sql, StandardCharsets.UTF_8)
                 .toString()
                 .substring(0, 12);
     }

@@ -48,4 +48,7 @@ public sealed interface ResultDestination permits LocalResultFolder, ClusterResu
 
     /** Replaces a small file in the folder, atomically and durably. */
     void write(FailoverSession gateways, String file, String text);
+
+    /** Writes a small file in the same way, unless it exists. In a folder on this machine, the caller must be alone. */
+    void writeIfAbsent(FailoverSession gateways, String file, String text);
 }

@@ -1,19 +1,29 @@
 package hypercube.cli.client;
 
+import static hypercube.cli.client.ResultDestination.REPORT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.gateway.CodedFailure;
+import hypercube.gateway.Json;
+import hypercube.gateway.result.ResultParts;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.commons.io.FileUtils;
 
 /**
@@ -31,7 +41,8 @@ public final class StagingFolder implements AutoCloseable {
         this.folder = folder;
     }
 
-    static StagingFolder of(Path target) {
+    /** @param owner the {@code --out} of the command that writes the draft, which is the target or a folder above it */
+    static StagingFolder of(Path target, Path owner) {
         requireFree(target);
         var absolute = target.toAbsolutePath().normalize();
         var nearest = absolute.getParent();
@@ -39,7 +50,8 @@ public final class StagingFolder implements AutoCloseable {
             nearest = nearest.getParent();
         }
         try {
-            return new StagingFolder(absolute, Files.createDirectory(nearest.resolve(PREFIX + UUID.randomUUID())));
+            return new StagingFolder(
+                    absolute, Files.createDirectory(nearest.resolve(prefixOf(owner) + UUID.randomUUID())));
         } catch (IOException unwritable) {
             var failure = CodedFailure.of(unwritable);
             if (failure.code() == ErrorCode.DISK_FULL) {
@@ -60,13 +72,42 @@ public final class StagingFolder implements AutoCloseable {
         }
     }
 
-    /** Removes the staging folders that a killed process left anywhere below a folder that the caller alone writes. */
-    public static void sweep(Path owned) throws IOException {
-        try (var paths = Files.walk(owned)) {
-            paths.filter(path -> path.toFile().getName().startsWith(PREFIX))
-                    .toList()
-                    .forEach(staging -> FileUtils.deleteQuietly(staging.toFile()));
+    /**
+     * Removes the drafts that a killed command left below its {@code --out}, which the caller must have locked. Other
+     * commands may be writing below the same folder, so their drafts stay, and files may vanish during the walk.
+     */
+    public static void sweep(Path owner) throws IOException {
+        String own = prefixOf(owner);
+        Files.walkFileTree(owner, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
+                if (!folder.toFile().getName().startsWith(own)) {
+                    return FileVisitResult.CONTINUE;
+                }
+                FileUtils.deleteQuietly(folder.toFile());
+                return FileVisitResult.SKIP_SUBTREE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path gone, IOException failure) {
+                return FileVisitResult.CONTINUE;
+            }
+        });
+    }
+
+    /** Adds the report and publishes, unless the draft's files are not those that the report describes. */
+    void publishWith(JsonNode report) {
+        append(REPORT, Json.write(report).getBytes(UTF_8));
+        try (var files = Files.list(folder)) {
+            ResultParts.requireWhole(
+                    report,
+                    files.map(Path::toFile)
+                            .filter(file -> !file.getName().equals(REPORT))
+                            .collect(Collectors.toMap(File::getName, File::length)));
+        } catch (IOException unreadable) {
+            throw new UncheckedIOException(unreadable);
         }
+        publish();
     }
 
     void publish() {
@@ -102,6 +143,12 @@ public final class StagingFolder implements AutoCloseable {
         } catch (IOException failed) {
             throw new UncheckedIOException(failed);
         }
+    }
+
+    private static String prefixOf(Path owner) {
+        return PREFIX
+                + UUID.nameUUIDFromBytes(
+                        owner.toAbsolutePath().normalize().toString().getBytes(UTF_8)) + "-";
     }
 
     static void sync(Path path) throws IOException {

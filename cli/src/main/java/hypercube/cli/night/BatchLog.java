@@ -17,14 +17,19 @@ final class BatchLog {
     private static final CodedFailure INTERRUPTED =
             new CodedFailure(ErrorCode.CANCELLED, "The night's client was stopped.");
 
-    private final long version;
+    private final BatchContext context;
     private final BatchOptions terms;
     private final Instant start;
     private final ReportPage page;
     private final Map<String, BatchQueryRecord> entries = new LinkedHashMap<>();
 
-    BatchLog(long version, BatchOptions terms, Instant now, List<BatchQuery> queries, Optional<BatchSummary> earlier) {
-        this.version = version;
+    BatchLog(
+            BatchContext context,
+            BatchOptions terms,
+            Instant now,
+            List<BatchQuery> queries,
+            Optional<BatchSummary> earlier) {
+        this.context = context;
         this.terms = terms;
         this.page = new ReportPage(queries.size());
         this.start = earlier.map(night -> Instant.ofEpochMilli(night.startedEpochMillis()))
@@ -35,8 +40,8 @@ final class BatchLog {
                 entries.put(query.name(), BatchQueryRecord.waiting(query, runs.getOrDefault(query.name(), List.of()))));
     }
 
-    long version() {
-        return version;
+    BatchContext context() {
+        return context;
     }
 
     Optional<Instant> deadline() {
@@ -96,14 +101,15 @@ final class BatchLog {
     }
 
     String html(BatchSummary summary) {
-        return page.html("The night of version " + version, summary);
+        return page.html("The night of version " + context.version(), summary);
     }
 
     private BatchSummary summary(BatchQueryRecord.Status status, CodedFailure error, double seconds) {
         return new BatchSummary(
                 status,
                 error,
-                version,
+                context.version(),
+                context.load(),
                 terms.pairwise(),
                 terms.reduce(),
                 terms.share(),

@@ -59,6 +59,16 @@ final class BatchOutputFolder implements Closeable {
         }
     }
 
+    /**
+     * Writes the first night.json, unless there is one, and returns the night that the folder now belongs to. Of nights that
+     * begin together, all get the same answer. The folder must have been claimed.
+     */
+    BatchSummary begin(BatchSummary proposed) throws IOException {
+        out.writeIfAbsent(gateways, BatchSummary.FILE, Json.write(proposed));
+        return earlier()
+                .orElseThrow(() -> new CodedException(ErrorCode.FAILED, out + " was removed as the night began."));
+    }
+
     synchronized void save(BatchSummary summary) {
         out.write(gateways, BatchSummary.FILE, Json.write(summary));
     }

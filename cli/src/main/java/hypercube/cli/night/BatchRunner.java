@@ -63,13 +63,8 @@ public final class BatchRunner {
     /** Throws only if the night cannot begin. How it ended is in the summary. */
     public BatchSummary run() throws IOException {
         try (var folder = new BatchOutputFolder(out, gateways)) {
-            long version = pin(folder.earlier());
-            folder.claim();
-            var earlier = folder.earlier();
-            earlier.ifPresent(night -> requireSameVersion(night, version));
-            var logbook = new BatchLog(version, terms, start, batch, earlier);
-            // Before any result exists, so that whoever finds one can tell the night's version.
-            folder.save(logbook.soFar());
+            var logbook = begin(folder);
+            long version = logbook.context().version();
 
             gateways.set("spark.hypercube.share", terms.share());
             logbook.deadline()
@@ -98,7 +93,23 @@ public final class BatchRunner {
         }
     }
 
-    private long pin(Optional<BatchSummary> earlier) {
+    /**
+     * Settles the night's version, and records it before any result exists, so that whoever finds one can tell its version.
+     * A night that another has overtaken goes on as if it resumed that one.
+     */
+    private BatchLog begin(BatchOutputFolder folder) throws IOException {
+        var context = pin(folder.earlier());
+        folder.claim();
+        var night = folder.begin(new BatchLog(context, terms, start, batch, Optional.empty()).soFar());
+        if (!context.load().equals(night.load())) {
+            context = pin(Optional.of(night));
+        }
+        var logbook = new BatchLog(context, terms, start, batch, Optional.of(night));
+        folder.save(logbook.soFar());
+        return logbook;
+    }
+
+    private BatchContext pin(Optional<BatchSummary> earlier) {
         earlier.ifPresent(night -> terms.version().ifPresent(asked -> requireSameVersion(night, asked)));
         var arguments = new HashMap<String, Object>(Map.of("name", pinName()));
         earlier.map(BatchSummary::version).or(terms::version).ifPresent(version -> arguments.put("version", version));
@@ -106,7 +117,9 @@ public final class BatchRunner {
                 .get(0)
                 .getAs("version");
         gateways.readVersion(version);
-        return version;
+        var context = BatchContext.of(version, terms, gateways);
+        earlier.ifPresent(night -> requireSameStore(night, context));
+        return context;
     }
 
     /** The pin outlives gateways and this process, so an unfinished night finds its version for another day. */
@@ -140,6 +153,15 @@ public final class BatchRunner {
                     ErrorCode.BAD_OPTION,
                     "The night in %s reads version %d, not %d. Leave --version out to go on with it, or choose another --out."
                             .formatted(out, earlier.version(), version));
+        }
+    }
+
+    private void requireSameStore(BatchSummary earlier, BatchContext context) {
+        if (earlier.load() != null && !earlier.load().equals(context.load())) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION,
+                    "The night in %s reads version %d of another store. Choose another --out."
+                            .formatted(out, earlier.version()));
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.List;
  * interruption.
  *
  * @param error why the night stopped short of all its results
+ * @param load the id of the load that made the version
  */
 @JsonNaming(SnakeCaseStrategy.class)
 @JsonIgnoreProperties(ignoreUnknown = true)
@@ -20,6 +21,7 @@ public record BatchSummary(
         BatchQueryRecord.Status status,
         @JsonInclude(JsonInclude.Include.NON_NULL) CodedFailure error,
         long version,
+        String load,
         boolean pairwise,
         boolean reduce,
         boolean share,

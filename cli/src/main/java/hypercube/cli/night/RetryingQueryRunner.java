@@ -62,13 +62,13 @@ final class RetryingQueryRunner {
         return Optional.ofNullable(answer.getAs(ResultCopier.DIGEST));
     }
 
-    /** A query that is quarantined is left out. It meets the same refusal when its turn comes. */
+    /** A query that fails here is left out. It meets the same failure when its turn comes, and meets it alone. */
     static void expectAgain(PendingQuery task, GatewaySession gateway) {
         try {
             expect(task, gateway);
-        } catch (CodedException refusal) {
-            if (refusal.code() != ErrorCode.QUERY_SUSPECTED && refusal.code() != ErrorCode.QUERY_QUARANTINED) {
-                throw refusal;
+        } catch (CodedException failed) {
+            if (gateway.isLost()) {
+                throw failed;
             }
         }
     }
@@ -125,7 +125,7 @@ final class RetryingQueryRunner {
     }
 
     private PendingQuery runOnce(PendingQuery task, GatewaySession gateway, FailoverSession gateways) {
-        var query = QueryRequest.of(task.sql()).with("analyst", task.analyst());
+        var query = QueryRequest.of(task.sql(), contextOf(task)).with("analyst", task.analyst());
         var run = QueryAttempt.begun(query.id(), gateway.name());
         logbook.record(task.name(), run);
         try {
@@ -155,10 +155,12 @@ final class RetryingQueryRunner {
     private boolean adopt(PendingQuery task, FailoverSession gateways) {
         var published = out.resolve(task.name()).report(gateways);
         published.ifPresent(report -> {
-            if (!QueryRequest.isRunOf(task.sql(), report.path("id").asText()) || !readsVersion(report)) {
+            if (!QueryRequest.isRunOf(
+                            task.sql(), contextOf(task), report.path("id").asText())
+                    || !readsVersion(report)) {
                 throw new CodedException(
                         ErrorCode.OUTPUT_EXISTS,
-                        "%s holds the result of another text or version of the query. Remove it, and run the night again."
+                        "%s holds the result of another text of the query, or of another version, store, time zone or --set. Remove it, and run the night again."
                                 .formatted(out.resolve(task.name())));
             }
             copier.add(task.name(), report);
@@ -167,16 +169,21 @@ final class RetryingQueryRunner {
         return published.isPresent();
     }
 
+    private String contextOf(PendingQuery task) {
+        return logbook.context().textFor(task.sql());
+    }
+
     private void requireVersion(JsonNode report) {
         if (!readsVersion(report)) {
             throw new CodedException(
                     ErrorCode.FAILED,
                     "The query read version %s, and the night's is %d."
-                            .formatted(report.get("version"), logbook.version()));
+                            .formatted(report.get("version"), logbook.context().version()));
         }
     }
 
     private boolean readsVersion(JsonNode report) {
-        return !report.hasNonNull("version") || report.get("version").asLong() == logbook.version();
+        return !report.hasNonNull("version")
+                || report.get("version").asLong() == logbook.context().version();
     }
 }

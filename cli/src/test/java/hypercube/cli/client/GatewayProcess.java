@@ -26,8 +26,16 @@ public final class GatewayProcess {
         }
     }
 
+    public int port() {
+        return port;
+    }
+
+    public String url() {
+        return "sc://127.0.0.1:" + port;
+    }
+
     public List<GatewayUrl> urls() {
-        return GatewayUrl.parseAll("sc://127.0.0.1:" + port);
+        return GatewayUrl.parseAll(url());
     }
 
     /** Returns once it is ready. */

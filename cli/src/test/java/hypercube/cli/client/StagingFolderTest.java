@@ -19,7 +19,7 @@ class StagingFolderTest {
 
     @Test
     void anUnpublishedDraftLeavesNothingNotEvenParents() {
-        try (var staging = StagingFolder.of(folder.resolve("a/b"))) {
+        try (var staging = StagingFolder.of(folder.resolve("a/b"), folder)) {
             staging.append("rows", new byte[1]);
         }
         assertArrayEquals(new String[0], folder.toFile().list());
@@ -30,7 +30,7 @@ class StagingFolderTest {
     void aFullDiskIsNoBadOption() throws Exception {
         assumeTrue(run("mount", "-t", "tmpfs", "-o", "nr_inodes=1", "tmpfs", folder.toString()) == 0);
         try {
-            var full = assertThrows(CodedException.class, () -> StagingFolder.of(folder.resolve("out")));
+            var full = assertThrows(CodedException.class, () -> StagingFolder.of(folder.resolve("out"), folder));
             assertEquals(ErrorCode.DISK_FULL, full.code());
         } finally {
             assertEquals(0, run("umount", folder.toString()));
@@ -40,7 +40,7 @@ class StagingFolderTest {
     @Test
     void anEmptyFolderIsReplaced() throws IOException {
         var target = Files.createDirectory(folder.resolve("empty"));
-        try (var staging = StagingFolder.of(target)) {
+        try (var staging = StagingFolder.of(target, folder)) {
             staging.append("rows", new byte[1]);
             staging.publish();
         }
@@ -50,8 +50,8 @@ class StagingFolderTest {
     @Test
     void ofTwoDraftsForOneTargetOnlyTheFirstIsPublished() {
         var target = folder.resolve("a/b");
-        try (var first = StagingFolder.of(target);
-                var second = StagingFolder.of(target)) {
+        try (var first = StagingFolder.of(target, folder);
+                var second = StagingFolder.of(target, folder)) {
             first.append("first", new byte[1]);
             second.append("second", new byte[1]);
             first.publish();

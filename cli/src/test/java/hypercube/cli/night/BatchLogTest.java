@@ -17,9 +17,10 @@ import org.junit.jupiter.api.Test;
 class BatchLogTest {
     private static final List<BatchQuery> BATCH =
             List.of(new BatchQuery("ada/ring", Path.of("ada/ring.sql"), new BatchFolder(Path.of(""), List.of())));
+    private static final BatchContext CONTEXT = new BatchContext(7, "load", "UTC", Map.of());
 
     private final Instant start = Instant.now();
-    private final BatchLog logbook = new BatchLog(7, BatchOptions.usualFor(7), start, BATCH, Optional.empty());
+    private final BatchLog logbook = new BatchLog(CONTEXT, BatchOptions.usualFor(7), start, BATCH, Optional.empty());
 
     @Test
     void aQueryThatIsRunAfreshIsChargedForEveryRun() {
@@ -42,7 +43,8 @@ class BatchLogTest {
         logbook.record("ada/ring", run("only"));
         var earlier = Json.read(Json.write(logbook.soFar()), BatchSummary.class);
 
-        var resumed = new BatchLog(7, BatchOptions.usualFor(7), start.plusSeconds(60), BATCH, Optional.of(earlier));
+        var resumed =
+                new BatchLog(CONTEXT, BatchOptions.usualFor(7), start.plusSeconds(60), BATCH, Optional.of(earlier));
         resumed.adopt("ada/ring", report("only", 100));
 
         var night = resumed.atTheEnd(Optional.empty());

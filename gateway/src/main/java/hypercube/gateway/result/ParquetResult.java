@@ -3,6 +3,7 @@ package hypercube.gateway.result;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import com.google.common.io.CountingOutputStream;
 import hypercube.gateway.GatewayFiles;
 import hypercube.gateway.internals.CollectJob;
 import hypercube.spark.codegen.PackedRows;
@@ -14,6 +15,7 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.TaskContext;
 import org.apache.spark.sql.Dataset;
@@ -30,13 +32,14 @@ import org.apache.spark.sql.types.StructType;
  *
  * @param head the first file, held in memory; it has the schema even if it has no rows
  * @param parts the other files
+ * @param lengths the bytes that were written to each file, beginning with the head
  */
-public record ParquetResult(byte[] head, List<Path> parts, long rows) {
+public record ParquetResult(byte[] head, List<Path> parts, List<Long> lengths, long rows) {
     /** What all tasks of a query together may send back, rather than write. */
     private static final int REPLY_BYTES = 16 << 20;
 
     /** Either the rows themselves, or the file that holds them. */
-    private record TaskOutput(PackedRows packed, String file, long rows) implements Serializable {}
+    private record TaskOutput(PackedRows packed, String file, long fileBytes, long rows) implements Serializable {}
 
     /** Runs the query. Files go to {@code scratch}, which is made only if one is needed. */
     public static ParquetResult of(Dataset<?> query, Path scratch) throws IOException {
@@ -45,29 +48,28 @@ public record ParquetResult(byte[] head, List<Path> parts, long rows) {
         List<TaskOutput> replies = CollectJob.run(query, (rows, tasks) -> {
             var packed = PackedRows.take(rows, schema, Integer.MAX_VALUE, REPLY_BYTES / tasks);
             if (!rows.hasNext()) {
-                return new TaskOutput(packed, null, packed.count());
+                return new TaskOutput(packed, null, 0, packed.count());
             }
             var file = new Path(folder, "attempt-" + TaskContext.get().taskAttemptId());
-            return new TaskOutput(
-                    null, file.toString(), write(schema, Iterators.concat(packed.iterator(), rows), file));
+            return write(schema, Iterators.concat(packed.iterator(), rows), file);
         });
 
         var head = new ByteArrayOutputStream();
         var rest = Iterators.peekingIterator(replies.iterator());
         ParquetEncoder.write(schema, rowsUntilNextFile(rest), head);
-        var parts = new ArrayList<Path>();
+        var files = new ArrayList<TaskOutput>();
         while (rest.hasNext()) {
-            parts.add(new Path(rest.next().file()));
+            files.add(rest.next());
             Iterator<InternalRow> between = rowsUntilNextFile(rest);
             if (between.hasNext()) {
-                var file = new Path(scratch, "replies-" + parts.size());
-                write(schema, between, file);
-                parts.add(file);
+                files.add(write(schema, between, new Path(scratch, "replies-" + files.size())));
             }
         }
         return new ParquetResult(
                 head.toByteArray(),
-                List.copyOf(parts),
+                files.stream().map(output -> new Path(output.file())).toList(),
+                Stream.concat(Stream.of((long) head.size()), files.stream().map(TaskOutput::fileBytes))
+                        .toList(),
                 replies.stream().mapToLong(TaskOutput::rows).sum());
     }
 
@@ -79,11 +81,12 @@ public record ParquetResult(byte[] head, List<Path> parts, long rows) {
         return Iterables.concat(packed).iterator();
     }
 
-    private static long write(StructType schema, Iterator<InternalRow> rows, Path file) throws IOException {
+    private static TaskOutput write(StructType schema, Iterator<InternalRow> rows, Path file) throws IOException {
         try (var out = GatewayFiles.create(file)) {
-            long count = ParquetEncoder.write(schema, rows, out);
+            var counted = new CountingOutputStream(out);
+            long count = ParquetEncoder.write(schema, rows, counted);
             out.hsync();
-            return count;
+            return new TaskOutput(null, file.toString(), counted.getCount(), count);
         }
     }
 

@@ -1,12 +1,17 @@
 package hypercube.gateway.result;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.gateway.GatewayFiles;
+import hypercube.gateway.Json;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 
 /**
@@ -16,6 +21,9 @@ import org.apache.hadoop.fs.Path;
  * that wakes up late cannot add to a published result.
  */
 public final class ResultPublisher implements AutoCloseable {
+    private static final String REPORT = "_report.json";
+    private static final int MAX_REPORT_BYTES = 64 << 20;
+
     private final Path target;
     private final Path drafts;
     private final Path mine;
@@ -41,15 +49,16 @@ public final class ResultPublisher implements AutoCloseable {
         for (int i = 0; i < result.parts().size(); i++) {
             GatewayFiles.rename(result.parts().get(i), part(draft, i + 1));
         }
-        publishDraft(report);
+        publishDraft(report, report);
     }
 
-    /** Publishes the rows of a published result again. It fails unless that has its first file and {@code parts} more. */
+    /** Publishes the rows of a published result again. It fails unless its first file and {@code parts} more are all of it. */
     public void publishCopy(Path original, int parts, String report) throws IOException {
         for (int i = 0; i <= parts; i++) {
             GatewayFiles.copy(part(original, i), part(draft, i));
         }
-        publishDraft(report);
+        byte[] originalReport = GatewayFiles.read(new Path(original, REPORT), 0, MAX_REPORT_BYTES);
+        publishDraft(report, new String(originalReport, StandardCharsets.UTF_8));
     }
 
     /** Once the target exists no other staging folder can win, so those that crashed gateways left behind go too. */
@@ -63,8 +72,14 @@ public final class ResultPublisher implements AutoCloseable {
         }
     }
 
-    private void publishDraft(String report) throws IOException {
-        GatewayFiles.write(new Path(draft, "_report.json"), report.getBytes(StandardCharsets.UTF_8));
+    /** @param reportOfTheRun tells which files the draft must have */
+    private void publishDraft(String report, String reportOfTheRun) throws IOException {
+        GatewayFiles.write(new Path(draft, REPORT), report.getBytes(StandardCharsets.UTF_8));
+        ResultParts.requireWhole(
+                Json.read(reportOfTheRun, JsonNode.class),
+                Stream.of(GatewayFiles.of(draft)
+                                .listStatus(draft, file -> !file.getName().equals(REPORT)))
+                        .collect(Collectors.toMap(file -> file.getPath().getName(), FileStatus::getLen)));
         try {
             GatewayFiles.rename(draft, target);
         } catch (FileAlreadyExistsException e) {
@@ -74,7 +89,7 @@ public final class ResultPublisher implements AutoCloseable {
     }
 
     private static Path part(Path folder, int index) {
-        return new Path(folder, "part-%05d.parquet".formatted(index));
+        return new Path(folder, ResultParts.name(index));
     }
 
     private static CodedException taken(Path target) {

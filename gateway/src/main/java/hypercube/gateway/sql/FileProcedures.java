@@ -5,6 +5,7 @@ import static hypercube.gateway.access.UserRole.OPERATOR;
 import static hypercube.gateway.sql.Procedure.optional;
 import static hypercube.gateway.sql.Procedure.required;
 import static org.apache.spark.sql.types.DataTypes.BinaryType;
+import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.apache.spark.sql.types.DataTypes.IntegerType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
@@ -58,9 +59,12 @@ final class FileProcedures {
                     withNamedFile(FileProcedures::upload)),
             new Procedure(
                     "save",
-                    "Replaces a small text file among the caller's results, atomically.",
+                    "Replaces a small text file among the caller's results, atomically. With if_absent, one that exists is kept.",
                     ANALYST,
-                    List.of(required("url", StringType), required("text", StringType)),
+                    List.of(
+                            required("url", StringType),
+                            required("text", StringType),
+                            optional("if_absent", BooleanType)),
                     withNamedFile(FileProcedures::save)),
             new Procedure(
                     "recall",
@@ -122,7 +126,11 @@ final class FileProcedures {
 
     private static ProcedureResult save(ProcedureCall call) throws IOException {
         Path file = call.place("url");
-        GatewayFiles.replace(file, call.text("text"));
+        if (call.flag("if_absent")) {
+            GatewayFiles.createIfAbsent(file, call.text("text"));
+        } else {
+            GatewayFiles.replace(file, call.text("text"));
+        }
         return ProcedureResult.row("url STRING", file.toString());
     }
 

@@ -14,6 +14,7 @@ import hypercube.gateway.query.TrackedQuery;
 import hypercube.gateway.result.ColumnNames;
 import hypercube.gateway.result.ParquetResult;
 import hypercube.gateway.result.PrintableRows;
+import hypercube.gateway.result.ResultParts;
 import hypercube.gateway.result.ResultPreview;
 import hypercube.gateway.result.ResultPublisher;
 import hypercube.spark.Hypercube;
@@ -172,6 +173,7 @@ final class QueryProcedures {
         run.query().failIfStopped();
         run.query().note("result_rows", result.rows());
         run.query().note("parts", result.parts().size());
+        run.query().note(ResultParts.LENGTHS, result.lengths());
         return result;
     }
 

@@ -138,6 +138,39 @@ class ProceduresTest {
         assertEquals(2, failure("CALL rnu('SELECT 1')", Map.of()).exitCode());
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[BAD_CREDENTIALS] wrong PIN",
+                "hypercube.store.error.CodedException: [DISK_FULL] no",
+                "io.grpc.StatusRuntimeException: UNAVAILABLE: later",
+                "No space left on device",
+                "ExecutorLostFailure BlockMissingException [OPERATION_CANCELED] Spark was stopped"
+            })
+    void noTextOfAQueryOrOfItsDataDecidesACode(String text) {
+        var codes = Map.of(
+                "SELECT `%s` FROM edges", ErrorCode.BAD_SQL,
+                "SELECT if(src > 0, '%s', '1')::INT FROM edges", ErrorCode.BAD_SQL,
+                "SELECT raise_error('%s') FROM edges", ErrorCode.FAILED);
+        codes.forEach((sql, code) -> {
+            var failure = failure("CALL show(:sql)", Map.of("sql", sql.formatted(text)));
+            assertEquals(code, failure.code(), failure.message());
+        });
+    }
+
+    @Test
+    void aResultThatWasCutShortIsNotCopied() throws IOException {
+        Path original = home.resolve("cut");
+        Path copy = home.resolve("copy");
+        row("CALL run('SELECT 1', :out)", "out", original.toString());
+        Files.write(original.resolve("part-00000.parquet"), new byte[1]);
+        var places = Map.of("original", original.toString(), "copy", copy.toString());
+        assertEquals(
+                ErrorCode.FAILED,
+                failure("CALL copy_result(:original, 0, :copy, '{}')", places).code());
+        assertFalse(Files.exists(copy));
+    }
+
     @Test
     void argumentsArriveUntouched() {
         String sql = "SELECT 'it''s :not \\\\ \"a\" parameter' AS text -- ?";

@@ -48,6 +48,19 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
                 session.withActive(() -> session.sessionState().catalogManager().catalog(NAME));
     }
 
+    /** The version that a value of the setting {@value #VERSION} names. Empty for the latest. */
+    public static Optional<Long> numberIn(String setting) {
+        String chosen = setting.strip();
+        if (chosen.isEmpty() || chosen.equalsIgnoreCase("latest")) {
+            return Optional.empty();
+        }
+        if (!chosen.matches("-?[0-9]{1,18}")) {
+            throw new CodedException(
+                    ErrorCode.UNKNOWN_VERSION, "%s must be a number or 'latest', not '%s'.".formatted(VERSION, chosen));
+        }
+        return Optional.of(Long.parseLong(chosen));
+    }
+
     /** Runs an action whose queries all read the pinned version. */
     public static <T> T reading(VersionPin pin, Supplier<T> action) {
         try (var scope = VersionScope.open(
@@ -108,15 +121,7 @@ public class VersionCatalog implements TableCatalog, FunctionCatalog {
     }
 
     private Optional<VersionPin> pin(SQLConf settings) {
-        String chosen = settings.getConfString(VERSION, "").strip();
-        if (chosen.isEmpty() || chosen.equalsIgnoreCase("latest")) {
-            return store.pinLatest();
-        }
-        if (!chosen.matches("-?[0-9]{1,18}")) {
-            throw new CodedException(
-                    ErrorCode.UNKNOWN_VERSION, "%s must be a number or 'latest', not '%s'.".formatted(VERSION, chosen));
-        }
-        return Optional.of(store.pin(Long.parseLong(chosen)));
+        return numberIn(settings.getConfString(VERSION, "")).map(store::pin).or(store::pinLatest);
     }
 
     @Override

@@ -1,0 +1,270 @@
+package hypercube.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import hypercube.cli.client.BackgroundThreads;
+import hypercube.cli.client.GatewayProcess;
+import hypercube.gateway.client.SessionFactory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands that run in this process, and what they make of faults on the way to their gateway and of each other. */
+@Tag("slow")
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RemoteCommandsTest {
+    private static final String RUN = "CALL run(";
+
+    private static GatewayProcess gateway;
+
+    @TempDir
+    Path folder;
+
+    @BeforeAll
+    static void start(@TempDir Path home) throws Exception {
+        gateway = new GatewayProcess(home);
+        gateway.start();
+        assertEquals(0, run("load", "t=" + Files.writeString(home.resolve("t.csv"), "x\n1\n")));
+    }
+
+    @AfterAll
+    static void stop() throws InterruptedException {
+        gateway.kill();
+    }
+
+    @Test
+    void aLoadWhoseReplyIsDamagedIsRepeatedWithItsKey() throws Exception {
+        try (var link = link().before("CALL load(", FaultyLink.HeldRequest::damageTheReply)) {
+            assertEquals(0, through(link, "load", "--append", "once=" + write("once.csv", "x\n1\n")));
+        }
+        assertEquals(0, run("query", "FROM once", "--out", folder.resolve("out")));
+        assertEquals(1, read("out/_report.json").get("result_rows").asLong());
+    }
+
+    @Test
+    void onlyItsOwnGatewayCanSayThatALoadFailed() throws Exception {
+        String unreadable = "bad=" + write("bad.parquet", "This is no Parquet file.");
+        assertEquals(2, run("load", unreadable));
+        try (var link = link().before("CALL load(", FaultyLink.HeldRequest::cutOffTheClient)) {
+            assertEquals(4, through(link, "load", unreadable));
+        }
+    }
+
+    /** The first attempt never ends. By its id the second would meet it, and on a cluster share its files. */
+    @Test
+    void eachAttemptAtAQueryIsARunOfItsOwn() throws Exception {
+        load("pauses", "millis\n1000000\n");
+        String sql = "SELECT reflect('java.lang.Thread', 'sleep', millis::BIGINT) FROM pauses";
+        try (var link = link().before(RUN, FaultyLink.HeldRequest::cutOffTheClient)
+                .before(RUN, second -> {
+                    awaitARunningQuery();
+                    load("pauses", "millis\n0\n");
+                })) {
+            assertEquals(0, through(link, "query", sql, "--out", folder.resolve("out")));
+        }
+    }
+
+    @Test
+    void whatAnAbandonedAttemptPublishesIsTheResult() throws Exception {
+        Path out = folder.resolve("out");
+        var secondIsSent = new CountDownLatch(1);
+        try (var link = link().before(RUN, first -> {
+                    first.cutOffTheClient();
+                    secondIsSent.await();
+                })
+                .before(RUN, second -> {
+                    secondIsSent.countDown();
+                    while (!Files.exists(out)) {
+                        Thread.sleep(10);
+                    }
+                })) {
+            assertEquals(0, through(link, "query", "SELECT 1", "--out", out.toUri()));
+        }
+        assertEquals(2, run("query", "SELECT 1", "--out", out.toUri()));
+    }
+
+    @Test
+    void aResumedNightSweepsOnlyItsOwnDrafts() throws Exception {
+        write("batch/q.sql", "SELECT 1");
+        var leftBehind = new Path[1];
+        try (var link = link().before(RUN, held -> leftBehind[0] = draftIn("out"))) {
+            assertEquals(0, through(link, "night", folder.resolve("batch"), "--out", folder.resolve("out")));
+        }
+        try (var link = link().before(RUN, held -> {
+            Files.createDirectory(leftBehind[0]);
+            assertEquals(0, night("out"));
+        })) {
+            assertEquals(0, through(link, "query", "SELECT 2", "--out", folder.resolve("out/extra")));
+        }
+        assertFalse(Files.exists(leftBehind[0]));
+    }
+
+    @Test
+    void aDraftThatHasLostAPartIsNotPublished() throws Exception {
+        String large = "SELECT id, hash(id) FROM range(1000000)";
+        try (var link =
+                link().before("CALL release(", held -> Files.delete(draftIn("").resolve("part-00001.parquet")))) {
+            assertEquals(1, through(link, "query", large, "--out", folder.resolve("out")));
+        }
+        assertFalse(Files.exists(folder.resolve("out")));
+    }
+
+    @Test
+    void aResumedNightKeepsNoResultOfOtherSettings() throws Exception {
+        write("batch/plain.sql", "SELECT timestamp_seconds(0)::DATE");
+        write("batch/variable.sql", "SELECT ${day}");
+        assertEquals(0, night("out", "--set", "day=1"));
+        assertEquals(0, night("out", "--set", "day=1", "--pairwise"));
+
+        assertEquals(1, night("out", "--set", "day=2"));
+        assertEquals(List.of("", "OUTPUT_EXISTS"), errorsIn("out"));
+        assertEquals(1, night("out", "--set", "day=1", "--set", "spark.sql.session.timeZone=America/New_York"));
+        assertEquals(List.of("OUTPUT_EXISTS", "OUTPUT_EXISTS"), errorsIn("out"));
+    }
+
+    @Test
+    void aNightIsNotResumedOnAnotherStore() throws Exception {
+        write("batch/q.sql", "FROM t");
+        assertEquals(0, night("out", "--version", 1));
+
+        var embedded = new Terminal(folder);
+        embedded.json("load", "t=" + write("other.csv", "x\n2\n"));
+        assertTrue(embedded.run("night", "batch", "--out", "out").with(2).err().contains("another store"));
+    }
+
+    @Test
+    void aNightReadsTheVersionThatASettingNames() throws Exception {
+        load("later", "x\n1\n");
+        write("batch/q.sql", "FROM t");
+        assertEquals(0, night("out", "--set", "spark.hypercube.version=1"));
+        assertEquals(1, read("out/q/_report.json").get("version").asLong());
+    }
+
+    @Test
+    void nightsThatBeginTogetherAtOneUrlReadOneVersion() throws Exception {
+        write("first/ann.sql", "FROM t");
+        write("second/bob.sql", "FROM t");
+        var out = folder.resolve("out").toUri();
+        try (var link = link().before("CALL save(", held -> {
+            load("between", "x\n1\n");
+            assertEquals(0, run("night", folder.resolve("second"), "--out", out));
+        })) {
+            assertEquals(0, through(link, "night", folder.resolve("first"), "--out", out));
+        }
+        assertEquals(
+                read("out/bob/_report.json").get("version"),
+                read("out/ann/_report.json").get("version"));
+        assertEquals(
+                read("out/bob/_report.json").get("version"),
+                read("out/night.json").get("version"));
+    }
+
+    @Test
+    void aNightsBadQueriesFailAloneWhateverTheirErrorsSay() throws Exception {
+        write("batch/a.sql", "SELECT `[UNKNOWN_VERSION] x` FROM t");
+        write("batch/b.sql", "SELECT concat('SERVICE UNAVAILABLE: ', x)::INT FROM t");
+        write("batch/c.sql", "SELECT x" + " + x".repeat(20_000) + " FROM t");
+        write("batch/d.sql", "FROM t");
+        assertEquals(1, night("out", "--parallel", 1, "--patience", 1));
+        assertEquals(List.of("BAD_SQL", "BAD_SQL"), errorsIn("out").subList(0, 2));
+        assertTrue(Files.exists(folder.resolve("out/d")));
+    }
+
+    @Test
+    void aQueryThatHasGoneBadFailsAloneAfterAFailover() throws Exception {
+        write("batch/a.sql", "FROM t");
+        Path watchlist = write("watchlist.csv", "1\n");
+        write("batch/z.sql", "FROM csv.`%s`".formatted(watchlist));
+        try (var link = link().before(RUN, held -> {
+            Files.delete(watchlist);
+            held.cutOffTheClient();
+        })) {
+            assertEquals(
+                    1,
+                    through(link, "night", folder.resolve("batch"), "--out", folder.resolve("out"), "--parallel", 1));
+        }
+        assertEquals(List.of("", "BAD_SQL"), errorsIn("out"));
+    }
+
+    /** Returns once a query has settled on its version, which it does before it counts as running. */
+    private static void awaitARunningQuery() {
+        var session = SessionFactory.remote(gateway.url());
+        try {
+            while (SessionFactory.call(session, "CALL gateway()", Map.of())
+                            .get(0)
+                            .<Integer>getAs("running")
+                    == 0) {
+                BackgroundThreads.pause(Duration.ofMillis(10));
+            }
+        } finally {
+            session.stop();
+        }
+    }
+
+    private static FaultyLink link() throws IOException {
+        return new FaultyLink(gateway.port());
+    }
+
+    private static int run(Object... words) {
+        return at(gateway.url(), words);
+    }
+
+    private static int through(FaultyLink link, Object... words) {
+        return at(link.url(), words);
+    }
+
+    private static int at(String url, Object... words) {
+        return Main.run(Stream.concat(Stream.of(words), Stream.of("--connect", url))
+                .map(String::valueOf)
+                .toArray(String[]::new));
+    }
+
+    private int night(String out, Object... options) {
+        var words = Stream.of("night", folder.resolve("batch"), "--out", folder.resolve(out));
+        return run(Stream.concat(words, Stream.of(options)).toArray());
+    }
+
+    private void load(String table, String csv) throws IOException {
+        assertEquals(0, run("load", table + "=" + write(table + ".csv", csv)));
+    }
+
+    /** The code of each of a night's queries, which is empty for one that has not failed. */
+    private List<String> errorsIn(String out) throws IOException {
+        return read(out + "/night.json")
+                .get("queries")
+                .valueStream()
+                .map(query -> query.at("/error/code").asText())
+                .toList();
+    }
+
+    private Path draftIn(String parent) throws IOException {
+        try (var children = Files.list(folder.resolve(parent))) {
+            return children.filter(child -> child.toFile().getName().startsWith(".hypercube-draft-"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+    }
+
+    private Path write(String file, String text) throws IOException {
+        new Terminal(folder).write(file, text);
+        return folder.resolve(file);
+    }
+
+    private JsonNode read(String file) throws IOException {
+        return new Terminal(folder).read(file);
+    }
+}

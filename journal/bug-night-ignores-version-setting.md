@@ -1,0 +1,11 @@
+# A night read the latest version although a setting named another
+
+**How it showed.** `night --set spark.hypercube.version=1` counted the rows of version 2.
+
+**Cause.** The night chose its pin from `--version` alone, and the pin then replaced the setting.
+
+**Fix.** `QueryOptions.chosenVersion` reads both.
+
+**Test.** `RemoteCommandsTest.aNightReadsTheVersionThatASettingNames`.
+
+**Cost.** None.
