@@ -1,6 +1,7 @@
 package hypercube.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,10 +10,12 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.lang3.function.FailableConsumer;
@@ -23,6 +26,7 @@ final class FaultyLink implements AutoCloseable {
     private static final int PREFACE_BYTES = 24;
     private static final int HEADER_BYTES = 9;
     private static final int DATA_FRAME = 0;
+    private static final int END_OF_STREAM = 1;
 
     private static final Pattern SESSION_ID = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
@@ -32,7 +36,7 @@ final class FaultyLink implements AutoCloseable {
     private final Queue<Trap> traps = new ConcurrentLinkedQueue<>();
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private final List<String> cutSessions = new CopyOnWriteArrayList<>();
-    private final List<Exception> failedFaults = new CopyOnWriteArrayList<>();
+    private final List<FutureTask<Void>> struck = new CopyOnWriteArrayList<>();
 
     /** One connection, as a fault sees it while a request on it is held up. */
     final class HeldRequest {
@@ -86,15 +90,16 @@ final class FaultyLink implements AutoCloseable {
         return this;
     }
 
-    /** Fails unless every fault has struck. */
+    /** Waits for the faults that are under way, and fails unless every one has struck. */
     @Override
     public void close() throws Exception {
-        listener.close();
-        sockets.forEach(IOUtils::closeQuietly);
-        if (!failedFaults.isEmpty()) {
-            throw failedFaults.get(0);
-        } else if (!traps.isEmpty()) {
-            throw new AssertionError("No request had the words " + traps.peek().words());
+        try (listener) {
+            assertEquals(List.of(), traps.stream().map(Trap::words).toList(), "No request had these words");
+            for (FutureTask<Void> fault : struck) {
+                fault.get();
+            }
+        } finally {
+            sockets.forEach(IOUtils::closeQuietly);
         }
     }
 
@@ -106,14 +111,14 @@ final class FaultyLink implements AutoCloseable {
         var connection = new HeldRequest(client);
         untilClosed(() -> {
             gateway.getOutputStream().write(client.getInputStream().readNBytes(PREFACE_BYTES));
+            var requests = new HashMap<Integer, String>();
             while (true) {
                 byte[] frame = frameFrom(client.getInputStream());
-                String text = new String(frame, ISO_8859_1);
-                boolean passes = connection.cut
-                        ? frame[3] == DATA_FRAME && streamOf(frame) == connection.stream
-                        : cutSessions.stream().noneMatch(text::contains);
-                if (passes) {
-                    strike(connection, streamOf(frame), text);
+                String request = requests.merge(streamOf(frame), new String(frame, ISO_8859_1), String::concat);
+                if (!connection.cut && cutSessions.stream().noneMatch(request::contains)) {
+                    if (frame[3] == DATA_FRAME && (frame[4] & END_OF_STREAM) != 0) {
+                        strike(connection, streamOf(frame), request);
+                    }
                     gateway.getOutputStream().write(frame);
                 }
             }
@@ -131,11 +136,12 @@ final class FaultyLink implements AutoCloseable {
             connection.stream = stream;
             connection.session =
                     SESSION_ID.matcher(text).results().findFirst().orElseThrow().group();
-            try {
+            var fault = new FutureTask<Void>(() -> {
                 next.fault().accept(connection);
-            } catch (Exception | AssertionError failed) {
-                failedFaults.add(new Exception("The fault at " + next.words() + " failed", failed));
-            }
+                return null;
+            });
+            struck.add(fault);
+            fault.run();
         }
     }
 

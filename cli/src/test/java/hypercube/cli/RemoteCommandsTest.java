@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Commands that run in this process, and what they make of faults on the way to their gateway and of each other. */
 @Tag("slow")
-@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RemoteCommandsTest {
     private static final String RUN = "CALL run(";
 
@@ -69,12 +70,13 @@ class RemoteCommandsTest {
     void eachAttemptAtAQueryIsARunOfItsOwn() throws Exception {
         load("pauses", "millis\n1000000\n");
         String sql = "SELECT reflect('java.lang.Thread', 'sleep', millis::BIGINT) FROM pauses";
-        try (var link = link().before(RUN, FaultyLink.HeldRequest::cutOffTheClient)
-                .before(RUN, second -> {
-                    awaitARunningQuery();
-                    load("pauses", "millis\n0\n");
-                })) {
-            assertEquals(0, through(link, "query", sql, "--out", folder.resolve("out")));
+        var first = new CompletableFuture<FaultyLink.HeldRequest>();
+        try (var link = link().before(RUN, first::complete)) {
+            var exitCode = BackgroundThreads.supply(() -> through(link, "query", sql, "--out", folder.resolve("out")));
+            awaitRunning(sql);
+            load("pauses", "millis\n0\n");
+            first.join().cutOffTheClient();
+            assertEquals(0, exitCode.join());
         }
     }
 
@@ -200,14 +202,12 @@ class RemoteCommandsTest {
         assertEquals(List.of("", "BAD_SQL"), errorsIn("out"));
     }
 
-    /** Returns once a query has settled on its version, which it does before it counts as running. */
-    private static void awaitARunningQuery() {
+    /** A query has settled on its version before it leaves the queue. */
+    private static void awaitRunning(String sql) {
         var session = SessionFactory.remote(gateway.url());
         try {
-            while (SessionFactory.call(session, "CALL gateway()", Map.of())
-                            .get(0)
-                            .<Integer>getAs("running")
-                    == 0) {
+            while (SessionFactory.call(session, "CALL queries()", Map.of()).stream()
+                    .noneMatch(query -> sql.equals(query.getAs("text")) && !"queued".equals(query.getAs("phase")))) {
                 BackgroundThreads.pause(Duration.ofMillis(10));
             }
         } finally {

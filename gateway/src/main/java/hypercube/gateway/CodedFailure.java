@@ -32,7 +32,7 @@ public record CodedFailure(ErrorCode code, String message) {
 
     /** One of our exceptions, a gateway's refusal of a request, or the reason for which a gateway has cancelled a job. */
     private static final Pattern CODED = Pattern.compile("(?:hypercube\\.(?:store\\.error|core\\.report)\\.\\w+: |"
-            + GRPC_STATUS + "(?:UNAUTHENTICATED|PERMISSION_DENIED|ABORTED|RESOURCE_EXHAUSTED): "
+            + GRPC_STATUS + "(?!UNKNOWN|INTERNAL)[A-Z_]+: "
             + "|\\[SPARK_JOB_CANCELLED] Job \\d+ cancelled )"
             + Stream.of(ErrorCode.values()).map(Enum::name).collect(Collectors.joining("|", "\\[(", ")] (.*)")));
 
