@@ -104,7 +104,7 @@ public final class SnapshotMetadata {
                 // The files of a version that has expired are missing by right.
                 if (history.readable().stream()
                         .anyMatch(version -> version.tables().containsValue(snapshot))) {
-                    throw damaged(snapshot, missing);
+                    throw damaged(missing);
                 }
                 throw missing;
             }
@@ -161,19 +161,22 @@ public final class SnapshotMetadata {
             return table;
         } catch (DiskFileIO.ReadFailure failure) {
             if (failure.getCause() instanceof ChecksumException damage) {
-                throw damaged(snapshot, damage);
+                throw damaged(damage);
             }
             throw failure.getCause();
-        } catch (ChecksumException | RuntimeException damage) {
-            throw damaged(snapshot, damage);
+        } catch (ChecksumException damage) {
+            throw damaged(damage);
+        } catch (RuntimeException damage) {
+            throw new CodedException(
+                    ErrorCode.CORRUPT_STORE,
+                    "The snapshot %s is damaged: %s".formatted(disk.path(snapshot.metadata()), damage.getMessage()),
+                    damage);
         }
     }
 
-    private CodedException damaged(Snapshot snapshot, Exception damage) {
-        return new CodedException(
-                ErrorCode.CORRUPT_STORE,
-                "The snapshot %s is damaged: %s".formatted(disk.path(snapshot.metadata()), damage.getMessage()),
-                damage);
+    /** @param damage names the file */
+    private static CodedException damaged(IOException damage) {
+        return new CodedException(ErrorCode.CORRUPT_STORE, "A snapshot is damaged: " + damage.getMessage(), damage);
     }
 
     private DataFile dataFile(SnapshotContents.File file, Schema schema) {
