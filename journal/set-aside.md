@@ -15,3 +15,5 @@ Their journal and their last note name these bugs, which `167f65e` has too.
 | A new master kills a healthy worker's executor | [Fixed](bug-new-master-kills-executors.md) |
 | The command line gives up without asking a second time | [Fixed](bug-finder-gives-up-after-one-try.md) |
 | Tiles that are being written count twice, so a join is refused | [Fixed](bug-half-written-tiles-count-twice.md) |
+| One full disk drives every executor away | [Fixed](bug-one-full-disk-drives-executors-away.md) |
+| Text in a query decides an error's code, and halts a night | [Fixed](bug-error-text-halts-night.md) |

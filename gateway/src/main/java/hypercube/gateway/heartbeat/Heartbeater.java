@@ -7,6 +7,7 @@ import hypercube.gateway.heartbeat.HeartbeatMessage.Beat;
 import hypercube.gateway.heartbeat.HeartbeatMessage.Dismissals;
 import hypercube.gateway.heartbeat.HeartbeatMessage.MayLeave;
 import hypercube.gateway.internals.BlockServer;
+import hypercube.spark.executor.RelayedFailure;
 import java.io.File;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,7 @@ final class Heartbeater implements ExecutorPlugin {
      */
     @Override
     public synchronized void onTaskFailed(TaskFailedReason reason) {
-        if (reason instanceof ExceptionFailure failure && failure.exception().exists(CodedFailure::isFullDisk)) {
+        if (reason instanceof ExceptionFailure failure && failure.exception().exists(Heartbeater::showsOwnDiskFull)) {
             try {
                 long held = folders.stream().mapToLong(FileUtils::sizeOf).sum();
                 if (gateway.ask(new MayLeave(here.executor(), held)).equals(true)) {
@@ -73,6 +74,10 @@ final class Heartbeater implements ExecutorPlugin {
                 LOG.warn("The disk is full, and it is not known whether others have room: {}", e.toString());
             }
         }
+    }
+
+    static boolean showsOwnDiskFull(Throwable failure) {
+        return CodedFailure.isFullDisk(failure) && !RelayedFailure.isIn(failure);
     }
 
     private static void loadCodecsOrLeave() {

@@ -74,7 +74,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
 
   private[spark] def ask[T](round: Int, request: DriverRequest): T =
     MessageSerializer.read[Any](rpc.ask(MessageSerializer.write((round, request)))) match {
-      case FailureReply(cause) => throw MessageSerializer.read[Throwable](cause)
+      case FailureReply(cause) => throw RelayedFailure.mark(MessageSerializer.read[Throwable](cause))
       case answer => answer.asInstanceOf[T]
     }
 
