@@ -145,11 +145,8 @@ record ParquetInput(Dataset<Row> rows, List<ParquetFooter> footers) {
     /** pandas writes nanoseconds by default. Spark keeps microseconds, so the rest must be zero. */
     private static Column inMicros(String name, DataType type) {
         Column nanos = InputSchema.named(name);
-        String tooFine = new CodedException(
-                        ErrorCode.UNSUPPORTED_INPUT,
-                        "The column %s has timestamps finer than a microsecond; round them first.".formatted(name))
-                .getMessage();
-        Column refusal = raise_error(concat(lit(tooFine + " They are in "), input_file_name(), lit(".\n")));
+        String tooFine = "The column %s has timestamps finer than a microsecond; round them first.".formatted(name);
+        Column refusal = raise_error(concat(lit(tooFine + " They are in "), input_file_name(), lit(".")));
         return when(nanos.mod(1000).notEqual(0), refusal)
                 .otherwise(timestamp_micros(call_function("div", nanos, lit(1000))))
                 .cast(type)

@@ -27,12 +27,17 @@ public final class ReadErrorClassifier {
 
     private ReadErrorClassifier() {}
 
-    /** The reason why a job failed, if it was that a task could not read a file. */
+    /** The reason why a job failed, if it was that a task could not read a file, or refused one of its values. */
     public static Optional<CodedException> in(Exception job) {
         for (Throwable cause : ExceptionUtils.getThrowableList(job)) {
             if (cause instanceof SparkThrowable spark
                     && String.valueOf(spark.getCondition()).startsWith("FAILED_READ_FILE")) {
                 return Optional.of(file(spark.getMessageParameters().get("path"), cause));
+            }
+            // A load evaluates no expression of a user's, so this is one of its own checks of a value.
+            if (cause instanceof SparkThrowable spark && "USER_RAISED_EXCEPTION".equals(spark.getCondition())) {
+                String why = spark.getMessageParameters().get("errorMessage");
+                return Optional.of(new CodedException(ErrorCode.UNSUPPORTED_INPUT, why, cause));
             }
         }
         return Optional.empty();
