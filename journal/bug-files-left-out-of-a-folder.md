@@ -13,6 +13,7 @@ regular file. The launcher asks `locale charmap`, and uses `C.UTF-8` unless the 
 decode is refused.
 
 **Test.** `LoadedFilesTest.whatCannotBeReadOnceIsRefusedByName`, `BadInputTest.aKeyThatLostCharactersInDecoding` and
-`CommandsTest.textBeyondAsciiSurvivesALocaleThatIsNotInstalled`. All failed without the fix.
+`CommandsTest.textBeyondAsciiSurvivesALocaleThatIsNotInstalled`. The first two failed without the fix, and the old
+launcher gave `z??rich` for the third one's commands.
 
 **Cost.** A folder that holds both `2026-12-29/` and a link `latest` to it is refused, where its rows were doubled. No key may hold U+FFFD.
