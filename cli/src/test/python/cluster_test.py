@@ -1,9 +1,12 @@
 """Acknowledged loads outlive any one machine. Each class has a cluster of its own, so they can run side by side."""
 
+import getpass
 import json
 import os
+import random
 import signal
 import socket
+import subprocess
 import sys
 import tempfile
 import time
@@ -11,7 +14,8 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from local_cluster import TRIANGLES, LocalCluster, triangles
+import hdfs_stranger
+from local_cluster import LAUNCHER, TRIANGLES, LocalCluster, triangles
 from pyspark.errors import PySparkException
 
 
@@ -173,6 +177,66 @@ class CrashingQueries(OnACluster):
         for gateway in (home, other):
             self.assertRegex(self.send(self.HUNGRY, gateway), r"\[QUERY_QUARANTINED].*ran out of memory")
         self.assertTrue(alive(other["pid"]))
+
+
+class Strangers(unittest.TestCase):
+    """A secure cluster. The strangers are on its own computer, so no address gives them away."""
+
+    @classmethod
+    def setUpClass(cls):
+        cls.cluster = LocalCluster(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="hypercube-")))
+        cls.home = cls.cluster.folder / "home"
+        cls.home.mkdir()
+        cls.network = f"127.{random.randint(32, 231)}.{random.randint(1, 250)}."
+        keys = cls.home / "keys.conf"
+        keys.write_text(f"machines = m[1-3]\naddresses = {cls.network}[1-3]\n")
+        subprocess.run([LAUNCHER, "cluster", "keys", "--config", keys], check=True, stdout=subprocess.DEVNULL)
+        cls.addClassCleanup(cls.cluster.run, "down")
+        settings = ("secure=true", f"addresses={cls.network}[1-3]", "gateway.memory=1g")
+        cls.cluster.up("--machines=3", "--cores=2", "--memory=512m", *(f"--set={setting}" for setting in settings))
+        cls.numbers = cls.cluster.folder / "numbers.csv"
+        cls.numbers.write_text("n\n" + "".join(f"{n}\n" for n in range(100)))
+        cls.as_admin("load", f"numbers={cls.numbers}")
+
+    @classmethod
+    def as_admin(cls, *words):
+        url = f"sc://{cls.network}3:15002,{cls.network}1:15002/;ca={cls.home}/secrets/gateway.crt"
+        token = {"HYPERCUBE_TOKEN": (cls.home / "secrets/operator.token").read_text().strip()}
+        command = [LAUNCHER, *words, "--connect", url, "--json"]
+        done = subprocess.run(command, stdout=subprocess.PIPE, env=os.environ | token, timeout=900)
+        assert done.returncode == 0, done.stdout
+        return json.loads(done.stdout)
+
+    def test_no_web_page_of_hdfs_is_open(self):
+        for port in (9870, 8480, 9864):
+            for path in ("/webhdfs/v1/?op=LISTSTATUS", "/jmx", "/conf", "/logs/", "/imagetransfer", "/getJournal"):
+                with self.subTest(port=port, path=path):
+                    self.assertEqual(403, hdfs_stranger.web_status((self.network + "1", port), path))
+
+    def test_no_daemon_of_hdfs_takes_a_strangers_call(self):
+        for port, protocol in hdfs_stranger.PROTOCOLS:
+            with self.subTest(protocol):
+                reply = hdfs_stranger.call((self.network + "1", port), protocol, getpass.getuser())
+                self.assertIn(b"is not authorized for protocol", reply)
+
+    def test_the_operators_password_opens_the_namenode(self):
+        password = (self.home / "secrets/hdfs.password").read_text().strip()
+        reply = hdfs_stranger.call((self.network + "1", 8020), hdfs_stranger.PROTOCOLS[0][1], password)
+        self.assertIn(b"Unknown method", reply)
+
+    def test_no_block_is_read_without_a_token(self):
+        meta = next(self.cluster.disk("m1").glob("datanode/current/BP-*/current/finalized/**/blk_*.meta"))
+        self.assertEqual(hdfs_stranger.BAD_TOKEN, hdfs_stranger.read_block((self.network + "1", 9866), meta))
+
+    def test_the_secret_is_all_that_a_new_machine_or_a_replacement_needs(self):
+        """m4 gets only a DataNode, because a worker would wait until the masters' machines had been restarted."""
+        self.cluster.kill("m2")
+        self.cluster.replace_disk("m2")
+        file = self.home / "cluster.conf"
+        file.write_text(file.read_text().replace("[1-3]", "[1-4]") + "workers = m[1-3]\nstorage = m[1-4]\n")
+        self.cluster.up()
+        self.as_admin("load", "--append", f"numbers={self.numbers}")
+        self.assertEqual([[200]], self.as_admin("query", "SELECT count(n) FROM numbers")["rows"])
 
 
 def started_at(pid):

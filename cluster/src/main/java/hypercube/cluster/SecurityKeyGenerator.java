@@ -38,6 +38,8 @@ public final class SecurityKeyGenerator {
         }
         Files.deleteIfExists(secrets.webPassword());
         writePrivately(secrets.webPassword(), secrets.password("web") + "\n");
+        Files.deleteIfExists(secrets.hdfsPassword());
+        writePrivately(secrets.hdfsPassword(), secrets.hdfsUser() + "\n");
         if (!Files.exists(secrets.certificate())) {
             certify(spec, secrets);
         }

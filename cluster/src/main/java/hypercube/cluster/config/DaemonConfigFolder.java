@@ -57,7 +57,7 @@ public record DaemonConfigFolder(NodeContext context, DaemonRole role) {
                     logins().get(),
                     ZooKeeperSettings.logins(context.spec().secrets().orElseThrow()));
         }
-        HdfsSettings.of(context).writeXml(path().resolve("core-site.xml"));
+        HdfsSettings.of(context, role).writeXml(path().resolve("core-site.xml"));
         Files.createSymbolicLink(path().resolve("hdfs-site.xml"), Path.of("core-site.xml"));
         var logging = JvmCommand.runsOnSpark(role) ? "log4j2.properties" : "log4j.properties";
         try (var in = DaemonConfigFolder.class.getResourceAsStream(logging)) {

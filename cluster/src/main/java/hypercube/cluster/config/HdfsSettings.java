@@ -4,9 +4,15 @@ import hypercube.cluster.spec.ClusterSpec;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
+import hypercube.cluster.spec.SecretsFolder;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 
 /** HDFS, set up to lose nothing that it has acknowledged and to wait for no machine for long. */
 public final class HdfsSettings {
@@ -14,6 +20,8 @@ public final class HdfsSettings {
     public static final String SERVICE = "hypercube";
 
     public static final String URL = "hdfs://" + SERVICE;
+
+    static final String PROXY_PROVIDER = "dfs.client.failover.proxy.provider." + SERVICE;
 
     private final NodeContext context;
     private final ClusterSpec spec;
@@ -26,7 +34,7 @@ public final class HdfsSettings {
         this.patience = spec.patience();
     }
 
-    static DaemonSettings of(NodeContext context) {
+    static DaemonSettings of(NodeContext context, DaemonRole role) {
         var hdfs = new HdfsSettings(context);
         hdfs.nameTheLeaders();
         hdfs.placeThisMachine();
@@ -34,18 +42,31 @@ public final class HdfsSettings {
         hdfs.noticeSilence();
         hdfs.mendQuickly();
         hdfs.knowNoUsers();
+        context.hdfsPasswords().ifPresent(passwords -> {
+            passwords.addClientSettings(hdfs.settings);
+            if (JvmCommand.runsOnHdfs(role)) {
+                passwords.addDaemonSettings(hdfs.settings);
+            }
+        });
         return hdfs.settings.setAll(context.spec().hadoopSettings());
     }
 
-    /** For a client that would rather ask again itself than wait. */
-    public static Configuration impatientClient(NodeContext context) {
-        return of(context)
+    /** A supervisor's client, which would rather ask again itself than wait. The caller closes it. */
+    public static DistributedFileSystem impatientClient(NodeContext context, String url) throws IOException {
+        var conf = of(context, DaemonRole.NODE)
                 .set(
                         "dfs.client.failover.max.attempts",
                         context.spec().with(DaemonRole.NAMENODE).size())
                 .set("dfs.client.failover.sleep.base.millis", 1)
                 .set("dfs.client.retry.max.attempts", 1)
                 .addTo(new Configuration());
+        var user = context.spec().secrets().map(SecretsFolder::hdfsUser).orElse(null);
+        try {
+            return (DistributedFileSystem) FileSystem.newInstance(URI.create(url), conf, user);
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("the supervisor is stopping");
+        }
     }
 
     private void nameTheLeaders() {
@@ -57,9 +78,7 @@ public final class HdfsSettings {
                         "dfs.ha.namenodes." + SERVICE,
                         namenodes.stream().map(this::id).collect(Collectors.joining(",")))
                 .set("dfs.namenode.shared.edits.dir", "qjournal://" + journals + "/" + SERVICE)
-                .set(
-                        "dfs.client.failover.proxy.provider." + SERVICE,
-                        "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider")
+                .set(PROXY_PROVIDER, "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider")
                 .set("dfs.ha.automatic-failover.enabled", true)
                 .set("ha.zookeeper.quorum", spec.endpoints(DaemonRole.ZOOKEEPER, Port.ZOOKEEPER))
                 // The journals' epochs already shut a deposed NameNode out.
@@ -163,7 +182,7 @@ public final class HdfsSettings {
                 .millis("dfs.namenode.full.block.report.lease.length.ms", patience.multipliedBy(3));
     }
 
-    /** Without Kerberos a user's name proves nothing. A firewall must keep strangers out; see docs/operating.md. */
+    /** Whoever is let in may do everything. On a secure cluster, {@link HdfsPasswords} decides who that is. */
     private void knowNoUsers() {
         settings.set("dfs.permissions.enabled", false)
                 .set("hadoop.security.group.mapping", "org.apache.hadoop.security.NullGroupsMapping");

@@ -39,7 +39,7 @@ public record InstalledBuild(Path root, Path folder) {
         }
     }
 
-    /** Two jars of ours come too, for {@link OwnAddressSockets}. */
+    /** Two jars of ours come too, for {@link OwnAddressSockets} and {@link HdfsWebGuard}. */
     String hdfsClassPath() throws IOException {
         return String.join(
                 File.pathSeparator,

@@ -21,6 +21,11 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
                 .contains(role);
     }
 
+    static boolean runsOnHdfs(DaemonRole role) {
+        return List.of(DaemonRole.JOURNAL, DaemonRole.NAMENODE, DaemonRole.FAILOVER, DaemonRole.DATANODE)
+                .contains(role);
+    }
+
     public int executorCores() {
         return MachineResources.of(context).executorCores();
     }
@@ -85,6 +90,9 @@ public record JvmCommand(NodeContext context, DaemonRole role) {
         } else {
             options.add("-D" + OwnAddressSockets.ADDRESS_PROPERTY + "="
                     + context.machine().address());
+        }
+        if (runsOnHdfs(role)) {
+            context.hdfsPasswords().ifPresent(passwords -> options.addAll(passwords.daemonOptions()));
         }
         new DaemonConfigFolder(context, role)
                 .logins()

@@ -5,9 +5,6 @@ import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.spec.DaemonRole;
 import java.io.IOException;
-import java.net.URI;
-import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.hdfs.DistributedFileSystem;
 
 /** The log of changes that the leading NameNode writes to the journals, one segment at a time. */
 record HdfsEditLog(NodeContext context, NodeStatusClient statusClient) {
@@ -16,8 +13,8 @@ record HdfsEditLog(NodeContext context, NodeStatusClient statusClient) {
         if (!statusClient.haveLeader(DaemonRole.NAMENODE)) {
             return false;
         }
-        try (var hdfs = FileSystem.newInstance(URI.create(HdfsSettings.URL), HdfsSettings.impatientClient(context))) {
-            ((DistributedFileSystem) hdfs).rollEdits();
+        try (var hdfs = HdfsSettings.impatientClient(context, HdfsSettings.URL)) {
+            hdfs.rollEdits();
             return true;
         } catch (IOException refused) {
             return false;

@@ -1,6 +1,7 @@
 package hypercube.cluster.daemon;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import hypercube.cluster.config.HdfsPasswords;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.report.HttpRequests;
 import hypercube.cluster.spec.Port;
@@ -23,8 +24,9 @@ record HdfsJmxClient(NodeContext context, Port port) {
 
     private JsonNode ask(String query) throws IOException {
         var url = context.endpoint(port) + "/jmx?" + query;
+        var headers = context.hdfsPasswords().map(HdfsPasswords::webHeaders).orElse(Map.of());
         var bean =
-                new HttpRequests(context.spec().patience(), Map.of()).json(url).at("/beans/0");
+                new HttpRequests(context.spec().patience(), headers).json(url).at("/beans/0");
         if (bean.isMissingNode()) {
             throw new IOException("it is still starting");
         }

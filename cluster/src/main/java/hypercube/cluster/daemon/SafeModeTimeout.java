@@ -4,10 +4,7 @@ import hypercube.cluster.config.HdfsSettings;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.spec.Port;
 import java.io.IOException;
-import java.net.URI;
-import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.SafeModeAction;
-import org.apache.hadoop.hdfs.DistributedFileSystem;
 
 /**
  * Bounds a starting NameNode's wait for two copies of every block. After a loss some blocks have only one, and only a
@@ -29,9 +26,8 @@ final class SafeModeTimeout {
             sinceNanos = System.nanoTime();
         } else if (System.nanoTime() - sinceNanos > context.spec().patience().toNanos()) {
             sinceNanos = System.nanoTime();
-            var namenode = URI.create("hdfs://" + context.endpoint(Port.NAMENODE));
-            try (var hdfs = FileSystem.newInstance(namenode, HdfsSettings.impatientClient(context))) {
-                ((DistributedFileSystem) hdfs).setSafeMode(SafeModeAction.LEAVE, false);
+            try (var hdfs = HdfsSettings.impatientClient(context, "hdfs://" + context.endpoint(Port.NAMENODE))) {
+                hdfs.setSafeMode(SafeModeAction.LEAVE, false);
             }
         }
     }

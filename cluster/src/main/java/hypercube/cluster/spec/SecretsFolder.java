@@ -41,6 +41,16 @@ public record SecretsFolder(Path folder) {
         return "Basic " + Base64.getEncoder().encodeToString(("operator:" + password("web")).getBytes(UTF_8));
     }
 
+    /** Where the operator finds {@link #hdfsUser}, for Hadoop's own tools. */
+    public Path hdfsPassword() {
+        return folder.resolve("hdfs.password");
+    }
+
+    /** The only user whom the cluster's HDFS admits. Its name is a password. */
+    public String hdfsUser() {
+        return password("hdfs");
+    }
+
     /** A password for one purpose, from which neither the secret nor another purpose's password can be worked out. */
     public String password(String purpose) {
         try {
