@@ -9,11 +9,13 @@ shuffle into one partition.
 
 **Fix.** The extension of fixes applies the rule everywhere. The rule covers those cases, and breaks the last ties by the values' bytes.
 Above a user's function that is not deterministic, or a LIMIT without an order, `ChecksumUnrepeatableShuffles` turns Spark's checksums on
-for the shuffles. Declaring those stages indeterminate was the other choice, but Spark would then run a whole join again after any loss,
-although nothing had changed.
+for the shuffles. It does the same where a shuffle's key comes from an aggregate that depends on the order of its rows, such as a sum of
+doubles. Declaring those stages indeterminate was the other choice, but Spark would then run a whole join again after any loss, although
+nothing had changed.
 
-**Test.** `ArbitraryChoicesTest.soDoThoseThatComeFromAShuffleOfSparks` kills an executor, and both its cases lost over 10,000 ids without
-the fix. `SparkFixesTest.whatIsShuffledDoesNotDependOnTheOrderInWhichRowsArrive` has the other cases.
+**Test.** `ArbitraryChoicesTest.soDoThoseThatComeFromAShuffleOfSparks` kills an executor, and each of its cases lost ids without the fix.
+`SparkFixesTest.whatIsShuffledDoesNotDependOnTheOrderInWhichRowsArrive` and `onlyShufflesThatMayComeOutOtherwiseHaveChecksums` have the
+other cases.
 
 **Cost.** Such rows are sorted, so a seeded `rand()` or sample between two shuffles has other values than in stock Spark. A query with
-checksums may fail after a loss, with Spark's message about indeterminate output.
+checksums may fail after a loss, with Spark's message about indeterminate output. `ORDER BY` a sum of doubles is such a query.

@@ -282,6 +282,18 @@ Stock Spark's answer is wrong too, and so is that of `c547c4c`. The query is a U
 The gateway and the embedded engine now turn the first off, and a reduced plan keeps its unions in one task by itself. In that run 60 queries ran again unreduced after an error. They were not
 examined one by one, and the grammar draws failing casts on purpose.
 
+## Columns with two names, joins by name, and views
+
+An audit found a wrong answer that no grammar could draw: [one column as two keys](bug-one-column-two-keys.md). The nested grammar now also has
+a column under two names, `USING` and `NATURAL` joins of every kind, temporary views, a view that is read twice, a correlated `LIMIT` below another
+correlated operator, and a subquery that chooses through ties above a union. DuckDB reads a view's query in place.
+
+Only the seeds from 100,000,000 on draw these, so every earlier seed still names the case that it did. Among batches it is the odd ones.
+CI runs 140 of them. With that bug's fix taken out, two of the 140 failed. The 1,500 seeds from 100,001,000 on all agreed with the oracles.
+
+    fuzzing/queries 100010000 5000 8
+    fuzzing/queries batches 100010000 42 8 3 2
+
 ## Layered queries
 
 Once the reduction covered whole plans, a row could be lost below any operator, and the fuzzer's batches had few of those between a hop and its table.

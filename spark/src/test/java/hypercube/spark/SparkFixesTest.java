@@ -46,6 +46,9 @@ class SparkFixesTest {
             strings = {
                 "SELECT z.id FROM (%s) z WHERE z.sent = a.country AND z.paid = a.country ORDER BY z.id LIMIT 1",
                 "SELECT z.id FROM (%s) z WHERE z.sent >= a.country ORDER BY z.id LIMIT 1",
+                "SELECT id - 10 AS id FROM (SELECT * FROM payments WHERE a.account > 0 ORDER BY id DESC LIMIT 2)"
+                        + " WHERE sent = a.country + 1",
+                "WITH w AS (SELECT * FROM payments WHERE sent = a.country + 0) SELECT id FROM w ORDER BY id LIMIT 1",
                 "SELECT min(z.id) AS id FROM (%s) z WHERE z.sent >= a.country",
                 "SELECT z.id - 20 + 10 * a.country AS id FROM (%s OFFSET 1) z WHERE z.id = 20",
                 "SELECT p.id * a.country AS id FROM payments p WHERE p.account = a.account ORDER BY p.sent LIMIT 1",

@@ -1,9 +1,14 @@
 package hypercube.spark.fixes
 
+import scala.annotation.tailrec
+
+import org.apache.spark.sql.catalyst.analysis.DeduplicateRelations
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.Inner
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.OUTER_REFERENCE
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /**
  * Makes a correlated subquery's LIMIT count the rows that meet its conditions, in the order that it asks for.
@@ -17,18 +22,48 @@ private object KeepCorrelationUnderLimit extends Rule[LogicalPlan] with Predicat
     else
       plan.transformUpWithSubqueries { case node =>
         node.transformExpressions {
-          case subquery: SubqueryExpression if subquery.isCorrelated => subquery.withNewPlan(mended(subquery.plan))
+          case subquery: SubqueryExpression if subquery.isCorrelated && subquery.plan.exists(isCut) =>
+            subquery.withNewPlan(mended(subquery.plan))
         }
       }
 
   private def mended(subquery: LogicalPlan): LogicalPlan = {
-    val plain = subquery.transformUp {
-      case cut @ (_: GlobalLimit | _: Offset) => cutBeforeProjecting(cut.mapChildren(pinned))
+    val plain = subquery.transformUp { case definitions: WithCTE => inlined(definitions) }.transformUp {
+      case cut if isCut(cut) => cutBeforeProjecting(cut.mapChildren(rows => grouped(pinned(rows))))
       case cut: LocalLimit => cutBeforeProjecting(cut)
     }
     val all = outerColumns(plain)
-    plain.transformUp { case cut @ (_: GlobalLimit | _: Offset) => mentioning(all)(cut) }
+    plain.transformUp { case cut if isCut(cut) => mentioning(all)(cut) }
   }
+
+  private def isCut(node: LogicalPlan): Boolean = node.isInstanceOf[GlobalLimit] || node.isInstanceOf[Offset]
+
+  /** Spark inlines a correlated WITH definition too, but only after this rule has looked at what lies below each cut. */
+  @tailrec private def inlined(scope: WithCTE): LogicalPlan = scope.cteDefs.find(outerColumns(_).nonEmpty) match {
+    case None => if (scope.cteDefs.isEmpty) scope.plan else scope
+    case Some(definition) =>
+      val others = scope.copy(cteDefs = scope.cteDefs.filter(_.id != definition.id)).transformUpWithSubqueries {
+        case reference: CTERelationRef if reference.cteId == definition.id =>
+          val rows = definition.child
+          val renewed = DeduplicateRelations(Join(rows, rows, Inner, None, JoinHint.NONE)).children.last
+          Project(PlanInternals.asColumns(renewed.output, reference.output), renewed)
+      }
+      inlined(others.asInstanceOf[WithCTE])
+  }
+
+  /**
+   * If every correlated condition reads only the outer row, Spark moves them all above the cut, finds no groups, and
+   * drops the sort. A test of an inner column that changes nothing keeps such a condition in place, and so makes groups.
+   */
+  private def grouped(limited: LogicalPlan): LogicalPlan =
+    if (limited.exists(_.expressions.flatMap(splitConjunctivePredicates).exists(isCorrelated))) limited
+    else
+      limited.transform {
+        case node @ (_: Filter | _: Join) if node.inputSet.nonEmpty =>
+          val never = Coalesce(Seq(Literal.FalseLiteral, IsNull(node.inputSet.head)))
+          node.mapExpressions(condition =>
+            if (SubExprUtils.containsOuter(condition)) Or(condition, never) else condition)
+      }
 
   /**
    * If an operator above the cut needs another outer column, Spark repeats the rows below the cut for each of its values.
