@@ -43,6 +43,8 @@ LAYERED = {
 }
 # These read the table `memos`, whose file takes several round trips to upload.
 BULKY = read_queries("queries/bulky")
+# These use chance or name a column twice, and still have only one right answer.
+CHOOSING = read_queries("queries/choosing")
 # These are asked only when the faults are over.
 AUDIT = read_queries("queries/audit")
 OUTLINES = {
@@ -59,6 +61,7 @@ OUTLINES = {
     "newest": Outline(left_to_spark=("LEFT OUTER",)),
     "habits": Outline(left_to_spark=("LEFT ANTI", "LEFT OUTER")),
     "trace": Outline(blocks=2, rounds=2),
+    "salted": Outline(blocks=0, rounds=0),
     "totals": Outline(blocks=0, rounds=0),
     "bursts": Outline(blocks=0, rounds=0),
 }
@@ -113,7 +116,7 @@ CONTENTS = """
 
 
 def sql(name):
-    return CONTENTS if name == "contents" else (QUERIES | KIN | COMPOUND | SELECTIVE | LAYERED | BULKY | AUDIT)[name]
+    return CONTENTS if name == "contents" else (QUERIES | KIN | COMPOUND | SELECTIVE | LAYERED | BULKY | CHOOSING | AUDIT)[name]
 
 
 def outline(name):

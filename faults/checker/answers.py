@@ -105,9 +105,22 @@ def a_night_keeps_its_version_and_publishes_once(case):
                 yield f"{start} calls {sorted(claimed - published)} complete, which it did not publish"
 
 
+def a_shell_keeps_its_pin_and_skips_nothing(case):
+    for shell in case.history.of("shell"):
+        readings, tables = shell.reply.get("readings", []), case.versions.files(shell.sent["version"])
+        expected = tables and case.oracle.answer(shell.sent["name"], tables)
+        if wrong := [number for number, rows in enumerate(readings, 1) if sorted(rows) != expected]:
+            yield f"{shell} printed other rows than its version's, in the readings {wrong}"
+        if shell.complete and len(readings) != shell.sent["readings"]:
+            yield f"{shell} ended with exit code 0 after {len(readings)} readings"
+        if shell.outcome == "bad_input":
+            yield f"{shell} was good input, and ended with exit code 2: {shell.reply['notes'][-600:]}"
+
+
 CHECKS = (
     each_query_reads_the_version_that_it_should,
     each_result_is_exactly_the_join,
     a_result_is_whole_or_absent,
     a_night_keeps_its_version_and_publishes_once,
+    a_shell_keeps_its_pin_and_skips_nothing,
 )

@@ -25,6 +25,10 @@ class Oracle:
             for left, right in ((expected, actual), (actual, expected))
         )
 
+    def answer(self, name, tables):
+        """The rows of a small answer, in order."""
+        return sorted(map(list, self._db.execute(f"FROM {self._answer(workload.sql(name), tables)}").fetchall()))
+
     @functools.cache
     def rows(self, files):
         return self._count(f"'{files}'")

@@ -16,6 +16,14 @@ def setting(**values):
     return [word for name, value in values.items() if value for word in ("--set", f"spark.hypercube.{name}={value}")]
 
 
+def json_values(text):
+    """Those that follow one another in the text."""
+    while text := text.lstrip():
+        value, end = json.JSONDecoder().raw_decode(text)
+        text = text[end:]
+        yield value
+
+
 class CommandLine:
     name = "command line"
 
@@ -63,6 +71,15 @@ class CommandLine:
             }
         return request
 
+    def shell(self, name, version, readings):
+        """Pins the version, and reads the query through a view so many times. The reply has the rows of each reading."""
+        script = f"CALL pin({version}); CREATE TEMP VIEW asked AS {workload.sql(name)};" + "SELECT * FROM asked;" * readings
+        with self.recorder.request("shell", self.name, name=name, version=version, readings=readings) as request:
+            reply = self._run(request, "shell", "--format", "json", script=script)
+            tables = [table for table in json_values(reply.pop("output", "")) if table]
+            request.reply = reply | {"readings": [[list(row.values()) for row in table] for table in tables[1:]]}
+        return request
+
     def kill(self, request_id):
         """Whether the client was still running, and died of it."""
         process = self.running.get(request_id)
@@ -72,14 +89,19 @@ class CommandLine:
         process.kill()
         return process.wait() < 0
 
-    def _run(self, request, command, *words, limit_seconds=HANG_SECONDS):
+    def _run(self, request, command, *words, limit_seconds=HANG_SECONDS, script=None):
+        """A command that is given a script has no report, and its reply has what it printed as `output`."""
         process = self.running[request.id] = subprocess.Popen(
-            [self.launcher, command, "--connect", self.connect, "--json", *map(str, words)],
+            [self.launcher, command, "--connect", self.connect, *["--json"] * (not script), *map(str, words)],
+            stdin=script and subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
             text=True,
             env=os.environ | {"HYPERCUBE_JAVA_OPTIONS": "-Xmx512m -XX:TieredStopAtLevel=1 -XX:ParallelGCThreads=2"},
         )
+        if script:
+            with process.stdin:
+                process.stdin.write(script)
         output = in_background(process.stdout.read)
         timed_lines = in_background(lambda: [(time.time(), line) for line in process.stderr])
 
@@ -96,9 +118,11 @@ class CommandLine:
             del self.running[request.id]
         if process.returncode < 0 and request.id in self._killed:
             return {"outcome": "killed"} | said()
+        outcome = OUTCOMES.get(process.returncode, "failed")
+        if script:
+            return {"outcome": outcome, "output": output.result()} | said()
         try:
             report = json.loads(output.result())
         except ValueError:
             report = None
-        outcome = OUTCOMES.get(process.returncode, "failed")
         return {"outcome": outcome, "exit": process.returncode, "report": report} | said()
