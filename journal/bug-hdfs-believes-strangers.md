@@ -8,7 +8,7 @@ this to a firewall.
 **Fix.** Every port wants a password that is derived from the cluster's secret (`HdfsPasswords`).
 
 - NameNodes, journals, failover controllers and the DataNodes' control ports admit only a user whose name is a password. Spark's
-  processes keep their own user, and call the NameNodes as a proxy (`PasswordProxyProvider`), so that name is never a file's owner.
+  processes keep their own user, and call the NameNodes as a proxy (`PasswordProxyProvider`), so that name does not own their files.
 - DataNodes move blocks only for a block token.
 - Every web page, and so WebHDFS, wants a second password (`HdfsWebGuard`). The daemons send it as their user agent.
 

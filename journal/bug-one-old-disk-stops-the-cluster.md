@@ -19,6 +19,8 @@ may both lack a segment, or have a torn copy of it.
 
 **Test.** `JournalRepairTest`, on segments that HDFS's own classes write. In `cluster_test.py`,
 `test_journals_start_although_only_the_one_that_waits_can_serve_a_segment` starts a real cluster from all three states at once.
+By hand, each coordinator in turn returned with an old and with an empty disk after another had missed a load, once at a cold start and
+once just before one. All twelve times the cluster became whole and had every load.
 
 **Cost.** A journal's supervisor reads all finished segments once before the journal counts as up. Supervisors answer two more
 questions, `segments` and `segment/N`.
