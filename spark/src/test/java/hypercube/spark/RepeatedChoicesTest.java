@@ -34,7 +34,8 @@ class RepeatedChoicesTest {
     @ValueSource(strings = {"""
                 SELECT count(*), min(legs) FROM (
                   SELECT id, count(*) AS legs FROM (SELECT id, src FROM hops UNION ALL SELECT id, dst FROM hops)
-                  WHERE id IN (SELECT max_by(id, currency) FROM hops GROUP BY day) GROUP BY id)""", """
+                  WHERE id IN (SELECT max_by(id, currency) FROM hops SEMI JOIN flags ON account = src GROUP BY day)
+                  GROUP BY id)""", """
                 WITH totals AS (SELECT day, sum(sqrt(id)) AS total FROM hops GROUP BY day)
                 SELECT count(*) FROM totals JOIN hops USING (day) JOIN flags ON account = src
                 WHERE total = (SELECT max(total) FROM totals)""", """
@@ -44,7 +45,6 @@ class RepeatedChoicesTest {
                 SELECT count(*) FROM hops WHERE id IN (SELECT id FROM top) AND id <= (SELECT max(id) FROM top)"""})
     void aBatchDoesNotReduceAQueryThatChoosesInTwoPlaces(String sql) {
         var query = spark.sql(sql);
-        Hypercube.expect(spark.sql("SELECT * FROM hops a JOIN hops b USING (id, day) JOIN flags ON account = a.src"));
         Hypercube.expect(query);
         Outcome.of(spark, () -> query).assertAnswer(Outcome.pairwise(spark, sql));
         var plan = query.queryExecution().executedPlan().toString();
