@@ -3,6 +3,7 @@ package hypercube.spark.batch
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.ColumnarRowView
 import hypercube.spark.recognise.{CountedScan, CubeJoin}
+import org.apache.spark.{InterruptibleIterator, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
@@ -48,18 +49,22 @@ final case class SurvivorScanExec(
     override val outputPartitioning: Partitioning)
     extends LeafExecNode
     with InputRDDCodegen {
-  @transient override lazy val inputRDD: RDD[InternalRow] = rows.flatMap(new ColumnarRowView(_).all)
+  @transient override lazy val inputRDD: RDD[InternalRow] = interruptible(rows.flatMap(new ColumnarRowView(_).all))
 
   override protected val createUnsafeProjection = true
 
   override protected def stringArgs: Iterator[Any] = Iterator(output)
 
-  override protected def doExecute(): RDD[InternalRow] = ColumnarRowView.unpacked(rows, output)
+  override protected def doExecute(): RDD[InternalRow] = interruptible(ColumnarRowView.unpacked(rows, output))
+
+  /** Spark's operators leave it to their scans to notice that the task has been killed. */
+  private def interruptible(scan: RDD[InternalRow]): RDD[InternalRow] =
+    scan.mapPartitions(new InterruptibleIterator(TaskContext.get(), _))
 }
 
 /**
  * Spark's hash join over two inputs that each have one partition. Spark would shuffle them first, since it cannot tell
- * how small they are.
+ * how small they are. The condition must be deterministic, since that join does not initialise it outside generated code.
  */
 final case class SingleTaskJoinExec(
     leftKeys: Seq[Expression],
