@@ -29,7 +29,8 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
     case scan: SurvivorScan => Seq(SurvivorScanExec(scan.output, scan.rows, scan.partitioning))
     case union: Union if SurvivorScan.isOneTask(union) => Seq(CoalesceExec(1, UnionExec(union.children.map(planLater))))
     case ExtractEquiJoinKeys(kind, leftKeys, rightKeys, others, _, left, right, JoinHint.NONE)
-        if SurvivorScan.isOneTask(plan) && leftKeys.forall(key => UnsafeRowUtils.isBinaryStable(key.dataType)) =>
+        if SurvivorScan.isOneTask(plan) && others.forall(_.deterministic) &&
+          leftKeys.forall(key => UnsafeRowUtils.isBinaryStable(key.dataType)) =>
       Seq(SingleTaskJoinExec(leftKeys, rightKeys, kind, others, planLater(left), planLater(right)))
     case _ => Nil
   }

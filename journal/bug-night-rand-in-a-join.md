@@ -1,0 +1,12 @@
+# In a night, `rand()` in a join's condition failed the query
+
+**How it showed.** A correlated `EXISTS` with `rand()` in its condition was answered alone, and failed in a night with a
+`NullPointerException`.
+
+**Cause.** `SingleTaskJoinExec` runs Spark's hash join outside generated code, where Spark does not initialise the condition.
+
+**Fix.** A join whose condition is not deterministic is left to Spark to plan.
+
+**Test.** `ExcludedRowsTest.aSingleTaskMayDrawRandomValuesInItsJoin`.
+
+**Cost.** Such a join may have a shuffle that it did not have.
