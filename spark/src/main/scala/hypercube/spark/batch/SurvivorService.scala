@@ -63,6 +63,9 @@ private final class SurvivorService(val reduction: Reduction, first: ReductionRu
       case Some(Failure(cause)) if !Reduction.isLoss(cause) || losses >= SurvivorService.MostLosses =>
         val reason = s"The query's rows were lost, and could not be found again: ${cause.getCause.getMessage}"
         throw new JoinException(JoinException.Code.WORKERS_LOST, s"$reason. Run the query again.")
+      case Some(Success(_)) if losses >= SurvivorService.MostLosses =>
+        val reason = s"The query's rows were lost ${losses + 1} times, or could not be fetched. Run the query again."
+        throw new JoinException(JoinException.Code.WORKERS_LOST, reason)
       case None if latest.isDefined => None
       case lost =>
         if (lost.isDefined) {
