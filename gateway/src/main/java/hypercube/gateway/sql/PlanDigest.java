@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.spark.sql.catalyst.expressions.Cast;
+import org.apache.spark.sql.catalyst.expressions.CommonExpressionId;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
@@ -52,7 +53,7 @@ final class PlanDigest {
 
     private final Hasher hasher = Hashing.sha256().newHasher();
 
-    /** Each analysis numbers columns and CTEs anew, so they are hashed by the order in which they first appear. */
+    /** Each analysis numbers columns, CTEs and common expressions anew, so they are hashed in order of appearance. */
     private final Map<Object, Integer> ordinals = new HashMap<>();
 
     private PlanDigest() {}
@@ -84,8 +85,8 @@ final class PlanDigest {
             return addText(HexFormat.of().formatHex(bytes));
         } else if (part instanceof DataType type) {
             return addText(type.json());
-        } else if (part instanceof ExprId column) {
-            return addOrdinalOf(column);
+        } else if (part instanceof ExprId || part instanceof CommonExpressionId) {
+            return addOrdinalOf(part);
         } else if (part instanceof scala.collection.Seq<?> elements) {
             return addAll(asJava(elements));
         } else if (part instanceof GenericInternalRow row) {

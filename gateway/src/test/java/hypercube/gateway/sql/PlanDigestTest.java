@@ -47,6 +47,7 @@ class PlanDigestTest {
             SELECT (SELECT max(a) FROM u WHERE a = t.b) m FROM t | SELECT (SELECT max(a) FROM u WHERE a = x.b) m FROM t x
             SELECT a, sum(b * 0.5) FROM t GROUP BY a | SELECT a, sum(b * 0.5) FROM t GROUP BY 1
             SELECT rank() OVER (ORDER BY a) r FROM t | SELECT rank() OVER (ORDER BY a ASC) AS r FROM t
+            SELECT nullif(a, 1) n FROM t WHERE b BETWEEN 1 AND 2 | SELECT nullif(a, 1) n FROM t WHERE b BETWEEN 1 AND 2
             SELECT * FROM VALUES (1), (2) | SELECT * FROM VALUES 1, 2
             SELECT DATE '2026-01-01' > '2025-01-01' AS c | SELECT DATE'2026-1-1' > '2025-01-01' c
             """)
@@ -68,6 +69,7 @@ class PlanDigestTest {
             SELECT * FROM t WHERE b <> 0 AND a / b > 1 | SELECT * FROM t WHERE a / b > 1 AND b <> 0
             SELECT 0.0D AS zero | SELECT -0.0D AS zero
             VALUES (0.0D) | VALUES (-0.0D)
+            SELECT * FROM t WHERE a BETWEEN 1 AND 2 | SELECT * FROM t WHERE b BETWEEN 1 AND 2
             SELECT 1.0 AS one | SELECT 1.00 AS one
             SELECT 'a b' AS text | SELECT 'a  b' AS text
             SELECT 'null' AS text | SELECT NULL::STRING AS text
