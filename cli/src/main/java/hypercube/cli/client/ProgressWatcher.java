@@ -22,6 +22,7 @@ public final class ProgressWatcher {
         final GatewaySession gateway;
         final String id;
         volatile boolean cancelled;
+        volatile boolean hasEnded;
         List<String> printedParagraphs = List.of();
 
         Watched(GatewaySession gateway, String id) {
@@ -41,6 +42,7 @@ public final class ProgressWatcher {
         CompletableFuture<Void> polling = BackgroundThreads.run(() -> poll(job));
         try {
             T result = work.get();
+            job.hasEnded = true;
             polling.exceptionally(lostAfterTheEnd -> null).join();
             return result;
         } finally {
@@ -63,12 +65,14 @@ public final class ProgressWatcher {
     private void poll(Watched job) {
         long startedNanos = System.nanoTime();
         while (watched == job) {
+            // A busy gateway may have forgotten work that has ended, and would then call it unknown for ever.
+            boolean isLastLook = job.hasEnded;
             Row status = job.gateway
                     .call("status", Map.of("id", job.id, "wait_millis", POLL_MILLIS))
                     .get(0);
             String state = status.getAs("state");
             show(job, status, Duration.ofNanos(System.nanoTime() - startedNanos));
-            if (state.equals("complete") || state.equals("failed")) {
+            if (isLastLook || state.equals("complete") || state.equals("failed")) {
                 return;
             } else if (state.equals("unknown")) {
                 BackgroundThreads.pause(UNTIL_IT_ARRIVES);
