@@ -1,6 +1,7 @@
 """Gateways, each a process of its own, for the stock Python client. PythonClientTest says how to start one."""
 
 import datetime
+import functools
 import json
 import os
 import pathlib
@@ -21,6 +22,9 @@ ADMIN_TOKEN = "an-admin-token-for-tests"
 SECRET = "a-cluster-secret-for-tests"
 ACCOUNTS = 300
 
+# A session that is collected waits for the client's pool of threads, and so deadlocks if one of those collects it.
+SparkSession.__del__ = lambda session: None
+
 
 def pytest_sessionfinish(session):
     """The client's threads go on retrying the stopped gateway, and Python would wait for them at exit."""
@@ -38,7 +42,9 @@ def free_port():
         return probe.getsockname()[1]
 
 
-def write_certificate(folder):
+@functools.cache
+def key_and_certificate():
+    """All gateways have the same, since gRPC reads what it trusts only once."""
     key = ec.generate_private_key(ec.SECP256R1())
     name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "localhost")])
     now, day = datetime.datetime.now(datetime.timezone.utc), datetime.timedelta(days=1)
@@ -47,6 +53,11 @@ def write_certificate(folder):
         .add_extension(x509.SubjectAlternativeName([x509.DNSName("localhost")]), critical=False)
         .sign(key, hashes.SHA256())
     )
+    return key, certificate
+
+
+def write_certificate(folder):
+    key, certificate = key_and_certificate()
     pem = serialization.Encoding.PEM
     (folder / "cert.pem").write_bytes(certificate.public_bytes(pem))
     (folder / "key.pem").write_bytes(
@@ -142,6 +153,14 @@ def running(kind):
 @pytest.fixture(scope="session")
 def gateway():
     yield from running(SecureGateway)
+
+
+@pytest.fixture
+def own_gateway(gateway):
+    """For a test that needs every core, and no layout but its own. The client goes on trusting the shared one's file."""
+    trusted = os.environ["GRPC_DEFAULT_SSL_ROOTS_FILE_PATH"]
+    yield from running(SecureGateway)
+    os.environ["GRPC_DEFAULT_SSL_ROOTS_FILE_PATH"] = trusted
 
 
 @pytest.fixture(scope="session")
