@@ -1,6 +1,8 @@
 """Acknowledged loads outlive any one machine. Each class has a cluster of its own, so they can run side by side."""
 
+import contextlib
 import getpass
+import http.client
 import json
 import os
 import random
@@ -15,16 +17,19 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import hdfs_stranger
+from known_issue import known_issue
 from local_cluster import LAUNCHER, TRIANGLES, LocalCluster, triangles
 from pyspark.errors import PySparkException
 
 
 class OnACluster(unittest.TestCase):
+    SETTINGS = ()
+
     @classmethod
     def setUpClass(cls):
         cls.cluster = LocalCluster(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="hypercube-")))
         cls.addClassCleanup(cls.cluster.run, "down")
-        cls.cluster.up("--machines=4", "--cores=2", "--memory=512m", "--set=gateway.memory=1g")
+        cls.cluster.up("--machines=4", "--cores=2", "--memory=512m", "--set=gateway.memory=1g", *cls.SETTINGS)
         with cls.cluster.session() as spark:
             cls.cluster.append(spark)
 
@@ -237,6 +242,78 @@ class Strangers(unittest.TestCase):
         self.cluster.up()
         self.as_admin("load", "--append", f"numbers={self.numbers}")
         self.assertEqual([[200]], self.as_admin("query", "SELECT count(n) FROM numbers")["rows"])
+
+
+class OthersGoOn(OnACluster):
+    """One greedy query, or one gateway that is alone, must not stop everybody else."""
+
+    SETTINGS = ("--set=spark.task.reaper.killTimeout=5s",)
+    PATIENCE_SECONDS = 20
+
+    def executors(self):
+        return [executor["pid"] for executor in self.cluster.processes(role="executor")]
+
+    def busiest_task_seconds(self):
+        return max(map(task_seconds, self.executors()), default=0)
+
+    def comes_true(self, condition):
+        deadline = time.monotonic() + self.PATIENCE_SECONDS
+        self.cluster.wait_until(lambda: condition() or time.monotonic() > deadline)
+        return condition()
+
+    @known_issue("cancelled-task-keeps-its-core", fails_with="still has its core")
+    def test_a_cancelled_task_that_never_looks_up_loses_its_core(self):
+        with self.cluster.session() as spark, ThreadPoolExecutor() as threads:
+            endless = spark.sql("SELECT concat(repeat('a', 70), id) RLIKE '(.*a){30}!' FROM range(0, 1, 1, 1)")
+            threads.submit(endless.collect)
+            try:
+                self.cluster.wait_until(lambda: self.busiest_task_seconds() > 0)
+                begun = self.busiest_task_seconds()
+                self.cluster.wait_until(lambda: self.busiest_task_seconds() > begun + 5)
+            finally:
+                spark.interruptAll()
+        busy = max(self.executors(), key=task_seconds)
+        is_freed = self.comes_true(lambda: task_seconds(busy) == 0)
+        self.cluster.send(signal.SIGKILL, [{"pid": busy, "role": "executor"}])
+        self.assertTrue(is_freed, "The task still has its core")
+
+    @known_issue("one-query-kills-every-executor", fails_with="An executor died")
+    def test_a_query_that_wants_too_much_memory_fails_alone(self):
+        with self.cluster.session() as spark, ThreadPoolExecutor() as threads:
+            self.cluster.wait_until(lambda: spark.sql(TRIANGLES).first() and len(self.executors()) == 4)
+            executors = self.executors()
+            greedy = threads.submit(spark.sql("SELECT hash(array_repeat(id, 1000000000)) FROM range(0, 1, 1, 1)").collect)
+            self.cluster.wait_until(lambda: greedy.done() or not all(map(alive, executors)))
+            spark.interruptAll()
+        self.assertTrue(all(map(alive, executors)), "An executor died")
+
+    @known_issue("cut-off-gateway", fails_with="says that it is ready")
+    def test_the_gateway_that_hears_no_other_machine_is_not_ready(self):
+        self.read()
+        gateway = self.cluster.processes(role="gateway")[-1]
+        others = [process for process in self.cluster.processes() if process["machine"] != gateway["machine"]]
+        self.assertTrue(is_ready(gateway))
+        self.cluster.send(signal.SIGSTOP, others)
+        self.addCleanup(self.cluster.send, signal.SIGCONT, others)
+        self.assertTrue(self.comes_true(lambda: not is_ready(gateway)), "It says that it is ready")
+
+
+def is_ready(gateway):
+    with contextlib.closing(http.client.HTTPConnection(gateway["address"], 15003, timeout=60)) as connection:
+        connection.request("GET", "/ready")
+        return connection.getresponse().status == 200
+
+
+def task_seconds(executor):
+    """The most processor time that one of its threads for tasks has had, among those that are at work now."""
+    seconds = [0]
+    for stat in Path(f"/proc/{executor}/task").glob("*/stat"):
+        with contextlib.suppress(OSError):
+            name, _, rest = stat.read_text().partition("(")[2].rpartition(")")
+            fields = rest.split()
+            if name.startswith("Executor task") and fields[0] == "R":
+                seconds.append(int(fields[11]) / os.sysconf("SC_CLK_TCK"))
+    return max(seconds)
 
 
 def started_at(pid):

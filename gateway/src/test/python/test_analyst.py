@@ -1,5 +1,6 @@
 """What an analyst can do with the stock client."""
 
+import contextlib
 import json
 import ssl
 import time
@@ -10,6 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import ACCOUNTS, ADMIN_TOKEN
+from known_issue import known_issue
+from pyspark.errors import PySparkException
 from pyspark.sql import Window
 from pyspark.sql import functions as F
 
@@ -141,6 +144,15 @@ def test_a_query_over_the_limit_is_refused_before_its_rows_move(gateway, admin, 
         assert json.loads(thrifty.sql("CALL report()").first().report)["shuffled_rows"] == 0
     admin.sql("CALL limit_user('thrifty', estimated_rows => 1000000)")
     assert thrifty.sql(TRIANGLES).first().rings == 3 * ACCOUNTS
+
+
+@known_issue("row-limit-bypassed", fails_with="moved over its limit")
+def test_the_limit_holds_for_an_outer_join(gateway, admin, add_user):
+    frugal = gateway.connect(add_user("frugal", ", estimated_rows => 10"))
+    with contextlib.suppress(PySparkException):
+        frugal.sql("SELECT count(b.dst) FROM edges a LEFT JOIN edges b ON b.src = a.dst").collect()
+    report = json.loads(frugal.sql("CALL report()").first().report)
+    assert report["shuffled_rows"] + report["other_rows"] <= 15, "The query moved over its limit"
 
 
 def test_nobody_else_sees_or_stops_a_query_but_an_operator(gateway, admin, ann, add_user):

@@ -6,7 +6,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import ACCOUNTS
+from conftest import ACCOUNTS, ADMIN_TOKEN
+from known_issue import known_issue
 
 ANALYSTS = 400
 GREEDY_QUERIES = 60
@@ -43,3 +44,35 @@ def test_all_get_exact_answers_beside_a_greedy_user(gateway, admin, add_user):
     assert len(running) == 4
     assert len(refused) == GREEDY_QUERIES - 4 - 32 and all("[LIMIT_REACHED]" in why for why in refused)
     print(f"{ANALYSTS} answers: median {statistics.median(seconds):.1f} s, slowest {max(seconds):.1f} s")
+
+
+@pytest.mark.timeout(300)
+@known_issue("analyst-holds-both-layouts", fails_with="The night runs unreduced")
+def test_an_analysts_batches_leave_the_night_a_layout(own_gateway):
+    gateway, admin = own_gateway, own_gateway.connect(ADMIN_TOKEN)
+    file = gateway.folder / "keys.csv"
+    file.write_text("x,y,z\n" + "".join(f"{n},{n},{n}\n" for n in range(100)))
+    admin.sql("CALL load(map('keys', array(:file)))", {"file": str(file)})
+    pairs = "SELECT {0} FROM keys a JOIN keys b ON a.{1} = b.{1} WHERE a.x = 7"
+    token = admin.sql("CALL add_user('hoarder')").first().token
+
+    def run_in_a_batch(session, sql):
+        session.sql("CALL check(:sql, expect => true)", {"sql": sql})
+        return session.sql("CALL explain_analyze(:sql)", {"sql": sql}).first().report
+
+    with ThreadPoolExecutor() as threads:
+        try:
+            for running, key in enumerate("xy", 1):
+                # It makes 10^15 rows of its one pair, in one task.
+                endless = f"""SELECT max(hash(i, j, k)) FROM ({pairs.format("a.y + b.z AS v", key)})
+                    LATERAL VIEW explode(sequence(v, 100000)) AS i LATERAL VIEW explode(sequence(i, 100000 + i)) AS j
+                    LATERAL VIEW explode(sequence(j, 100000 + j)) AS k"""
+                batch = threads.submit(run_in_a_batch, gateway.connect(token), endless)
+                while admin.sql("CALL queries()").where("owner = 'hoarder' AND phase = 'joining'").count() < running:
+                    assert not batch.done(), batch.result()
+                    time.sleep(0.1)
+            report = run_in_a_batch(admin, pairs.format("count(*)", "z"))
+        finally:
+            admin.sql("CALL revoke_user('hoarder')")
+
+    assert "other batches are using" not in report, "The night runs unreduced"

@@ -30,7 +30,13 @@ class RealClusterTest {
     Stream<DynamicTest> clusters() {
         var pool = Executors.newFixedThreadPool(
                 Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_FOR_EACH_CLUSTER));
-        var tests = Stream.of("EmptyDisks", "OldDisksAndSilence", "FullRestarts", "CrashingQueries", "Strangers")
+        var tests = Stream.of(
+                        "EmptyDisks",
+                        "OldDisksAndSilence",
+                        "FullRestarts",
+                        "CrashingQueries",
+                        "Strangers",
+                        "OthersGoOn")
                 .map(name -> DynamicTest.dynamicTest(
                         name, pool.submit(() -> run(name, PYTHON, "src/test/python/cluster_test.py", name))::get))
                 .toList();

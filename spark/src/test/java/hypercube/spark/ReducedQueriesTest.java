@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fuzz.Snapshots;
+import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -157,6 +158,21 @@ class ReducedQueriesTest {
         var spark = batch(LocalSpark.session(settings), longer, COUNT);
         reduced(spark, COUNT).assertAnswer(Outcome.pairwise(spark, COUNT));
         reduced(spark, longer).assertAnswer(Outcome.pairwise(spark, longer));
+    }
+
+    @Test
+    @KnownIssue(name = "filtered-rows-under-a-cover", failsWith = "filtered_rows")
+    void aScanUnderACoverReportsTheRowsThatPassItsOwnFilters() {
+        var relatives = Stream.of(5, 6, 7, 8)
+                .map(most -> COUNT + " WHERE a.id < " + most)
+                .toArray(String[]::new);
+        var settings = Map.of("spark.hypercube.eager", true, "spark.hypercube.share", true);
+        var estimate = reduced(batch(LocalSpark.session(settings), relatives), relatives[0])
+                .report()
+                .estimate();
+
+        assertTrue(estimate.text().contains("covering query"), estimate::text);
+        assertEquals(200, estimate.scans().get(1).filteredRows(), 20, "filtered_rows");
     }
 
     @Test

@@ -53,7 +53,7 @@ class ReplicatedRddTest {
                 .toJavaRDD();
     }
 
-    private record OneRow() implements scala.Function1<Integer, Object>, Serializable {
+    record OneRow() implements scala.Function1<Integer, Object>, Serializable {
         @Override
         public Object apply(Integer batch) {
             return 1;

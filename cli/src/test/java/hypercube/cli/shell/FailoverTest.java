@@ -2,6 +2,7 @@ package hypercube.cli.shell;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.cli.client.FailoverSession;
@@ -11,9 +12,11 @@ import hypercube.cli.terminal.ProgressLine;
 import hypercube.cli.terminal.ResultTable;
 import hypercube.gateway.CodedFailure;
 import hypercube.store.error.ErrorCode;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +43,7 @@ class FailoverTest {
     private static Client pinned;
     private static Client pinnedIndirectly;
     private static Client unpinned;
+    private static Client pinnedToTheFirst;
     private static Client withVariables;
     private static Client withViews;
     private static Client withViewOfChangedTable;
@@ -83,6 +87,7 @@ class FailoverTest {
         var operator = new Client(load("t", "x\n1\n", true) + load("u", "x\n1\n", true));
         pinned = new Client("CALL pin()");
         pinnedIndirectly = new Client("EXECUTE IMMEDIATE 'CALL hypercube.' || 'pin()'");
+        pinnedToTheFirst = new Client("CALL pin(1)");
         unpinned = new Client("CALL pin(); CALL `unpin`()");
         withVariables = new Client("""
                 SET TIME ZONE 'Europe/Berlin';
@@ -134,6 +139,24 @@ class FailoverTest {
     void aPinKeepsItsVersion() {
         assertEquals("1", pinned.ask("SELECT count(*) FROM t"));
         assertEquals("2", pinned.ask("CALL unpin(); SELECT count(*) FROM t"));
+    }
+
+    @Test
+    @KnownIssue(name = "unpin-after-a-failover", failsWith = "The first version is still held")
+    void unpinningLetsTheVersionGo() {
+        assertEquals(
+                "1", pinnedToTheFirst.ask("CALL unpin(); CALL expire(keep => 3)"), "The first version is still held");
+    }
+
+    /** A busy gateway remembers only its latest queries. */
+    @Test
+    void followingEndsWithTheWorkAlthoughTheGatewayDoesNotKnowIt() {
+        var progress = new ProgressLine(System.err, ProgressLine.Screen.PLAIN);
+        var gateways = FailoverSession.remote(gateway.urls(), progress);
+        OPENED.add(gateways);
+        var session = gateways.current();
+        assertTimeoutPreemptively(
+                Duration.ofMinutes(1), () -> new ProgressWatcher(progress).follow(session, "forgotten", () -> 7));
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.connector.catalog.SupportsRead;
@@ -39,6 +40,11 @@ import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 public final class Snapshots implements TableProvider {
     private static final String NAME = "hypercube.snapshot";
     private static final Map<String, Snapshot> OPENING = new ConcurrentHashMap<>();
+
+    /** Holds the query's rows in two splits, as a view of this name. */
+    public static void define(SparkSession spark, String name, String sql) {
+        hold(spark.sql(sql), 2).createOrReplaceTempView(name);
+    }
 
     public static Dataset<Row> hold(Dataset<Row> table, int partitions) {
         return hold(table, partitions, (Runnable & Serializable) () -> {});

@@ -1,0 +1,60 @@
+package hypercube.core.schedule;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import hypercube.core.tile.WordHash;
+import hypercube.testing.KnownIssue;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** One lost machine fails no round, also in the cases that {@link JoinStageSchedulerTest} leaves out. */
+@Tag("slow")
+class OneLostMachineTest {
+    private static final int ROUNDS = 200;
+    private static final long WORK_MILLIS = 60_000;
+    private static final List<Shuffle> SHUFFLES = IntStream.range(0, ROUNDS / 10)
+            .mapToObj(seed -> Shuffle.draw(new Random(WordHash.route(seed))))
+            .flatMap(Optional::stream)
+            .filter(shuffle ->
+                    shuffle.capacity().machines() >= 3 && shuffle.capacity().machines() <= 5)
+            .toList();
+
+    @Test
+    @KnownIssue(name = "accusation-with-small-cells", failsWith = "exhausted their retry budget")
+    void whenItAccusesAnotherAndCellsAreSmall() {
+        assertNoneIsExhausted(host -> {
+            host.run();
+            host.accuse(WORK_MILLIS);
+        });
+    }
+
+    @Test
+    @KnownIssue(name = "loss-after-a-long-wait", failsWith = "exhausted their retry budget")
+    void whenOtherQueriesHoldSlotsForOverTenMinutes() {
+        assertNoneIsExhausted(host -> {
+            host.crowd(2_400_000);
+            host.at(600_000 + 2 * WORK_MILLIS, () -> host.kill(0));
+            host.run();
+        });
+    }
+
+    private static void assertNoneIsExhausted(Consumer<Simulation> round) {
+        List<Integer> exhausted = IntStream.range(0, ROUNDS)
+                .parallel()
+                .filter(seed -> {
+                    var random = new Random(WordHash.route(seed));
+                    var host = new Simulation(
+                            SHUFFLES.get(seed % SHUFFLES.size()), WORK_MILLIS, random, Simulation.Start.PLAIN);
+                    round.accept(host);
+                    return host.exhausted;
+                })
+                .boxed()
+                .toList();
+        assertEquals(List.of(), exhausted, "The rounds with these seeds exhausted their retry budget");
+    }
+}

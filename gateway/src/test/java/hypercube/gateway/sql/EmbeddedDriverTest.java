@@ -1,0 +1,63 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.sun.management.ThreadMXBean;
+import hypercube.gateway.client.SessionFactory;
+import hypercube.testing.KnownIssue;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.spark.serializer.KryoSerializer;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test has an embedded engine of its own. */
+@Tag("slow")
+class EmbeddedDriverTest {
+    @TempDir
+    Path home;
+
+    private SparkSession session;
+
+    @AfterEach
+    void stop() {
+        session.stop();
+        System.clearProperty("spark.master");
+        System.clearProperty("spark.serializer");
+    }
+
+    /** Fifty times as many numbers would exhaust a gateway's heap, and fail everybody's queries there. */
+    @Test
+    @KnownIssue(name = "constant-crashes-gateway", failsWith = "Planning took")
+    void theDriverComputesNoLargeConstant() {
+        start();
+        bytesToPlan("SELECT size(sequence(1L, 20L))");
+        long bytes = bytesToPlan("SELECT size(sequence(1L, 20000000L))");
+        assertTrue(bytes < 80_000_000, "Planning took %,d bytes".formatted(bytes));
+    }
+
+    @Test
+    @KnownIssue(name = "kryo-fails-every-query", failsWith = "Unable to create serializer")
+    void aQueryRunsWithKryo() {
+        System.setProperty("spark.serializer", KryoSerializer.class.getName());
+        start();
+        assertDoesNotThrow(() -> SessionFactory.call(session, "CALL show('SELECT count(*) FROM range(9)')", Map.of()));
+    }
+
+    private void start() {
+        System.setProperty("spark.master", "local[2]");
+        session = SessionFactory.embedded(home);
+    }
+
+    private long bytesToPlan(String sql) {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        session.sql(sql).queryExecution().optimizedPlan();
+        return threads.getCurrentThreadAllocatedBytes() - before;
+    }
+}

@@ -1,0 +1,212 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.spark.fuzz.Snapshots;
+import hypercube.testing.KnownIssue;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.spark.TaskCommitDenied;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.classic.Dataset;
+import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.sql.hypercube.ReplicatedRdd;
+import org.apache.spark.sql.hypercube.SparkSchedulerState;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.storage.BlockId;
+import org.apache.spark.storage.BlockManagerId;
+import org.apache.spark.storage.RandomBlockReplicationPolicy;
+import org.apache.spark.util.TaskCompletionListener;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import scala.Option;
+import scala.Tuple2;
+import scala.collection.immutable.Map$;
+import scala.collection.immutable.Seq;
+import scala.collection.mutable.HashSet;
+import scala.jdk.javaapi.CollectionConverters;
+import scala.reflect.ClassTag$;
+import scala.runtime.BoxedUnit;
+
+/** What shows only where executors are processes of their own, which come, go and send each other rows. */
+@Tag("slow")
+@Timeout(300)
+class ChangingExecutorsTest {
+    private static final int EXECUTORS = 3;
+    private static final int MOST_DECLINES = 100;
+
+    private static SparkSession cluster;
+
+    private final SparkSession spark = cluster.newSession();
+    private final ExecutorProcesses executors = new ExecutorProcesses(cluster);
+
+    /** Finds no peer to take a copy, for as long as a task tells it to. */
+    public static final class BusyPeers extends RandomBlockReplicationPolicy {
+        private static final ThreadLocal<Instant> UNTIL = ThreadLocal.withInitial(() -> Instant.MIN);
+
+        @Override
+        public scala.collection.immutable.List<BlockManagerId> prioritize(
+                BlockManagerId self,
+                Seq<BlockManagerId> peers,
+                HashSet<BlockManagerId> taken,
+                BlockId block,
+                int copies) {
+            var chosen = super.prioritize(self, peers, taken, block, copies);
+            return Instant.now().isBefore(UNTIL.get()) ? chosen.take(0) : chosen;
+        }
+    }
+
+    @BeforeAll
+    static void startExecutors() throws IOException {
+        cluster = LocalSpark.cluster(
+                EXECUTORS,
+                2,
+                1024,
+                Map.of("spark.hypercube.shards", 6, "spark.storage.replication.policy", BusyPeers.class.getName()));
+    }
+
+    @AfterAll
+    static void stopExecutors() {
+        cluster.stop();
+    }
+
+    @BeforeEach
+    void awaitExecutors() {
+        keepExecutors(EXECUTORS);
+        Hops.defineIn(spark);
+    }
+
+    /** The estimate pays for two executors' copies, and each of three is the best place for a part of the large input. */
+    @Test
+    @KnownIssue(name = "broadcast-tasks-decline-for-ever", failsWith = "Its tasks are declined for ever")
+    void aJoinInPlaceEndsAlthoughExecutorsArrive() {
+        int newest = executors.ids().stream().mapToInt(Integer::parseInt).max().orElseThrow();
+        keepExecutors(1);
+        defineRowsOn(List.of(Collections.min(executors.ids()), "" + (newest + 1), "" + (newest + 2)));
+        var sql = "SELECT count(*) FROM placed JOIN range(100) lookup ON lookup.id = placed.id % 100";
+
+        var context = spark.sparkContext();
+        var declines = new AtomicInteger();
+        var limit = new SparkListener() {
+            @Override
+            public void onTaskEnd(SparkListenerTaskEnd task) {
+                if (task.reason() instanceof TaskCommitDenied && declines.incrementAndGet() == MOST_DECLINES)
+                    context.cancelAllJobs();
+            }
+        };
+        context.addSparkListener(limit);
+        try {
+            var outcome =
+                    FirstEstimate.of(spark, sql, () -> keepExecutors(EXECUTORS)).outcome();
+            assertEquals(1, outcome.assertAnswer(new Answer(List.of("3"))).stayingBlocks());
+        } catch (Exception cancelled) {
+            assertTrue(declines.get() < MOST_DECLINES, "Its tasks are declined for ever");
+            throw cancelled;
+        } finally {
+            context.removeSparkListener(limit);
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "one-copy-beside-a-living-peer", failsWith = "has one copy")
+    void rowsThatCannotBeComputedAgainWaitForABusyPeer() {
+        var rows = JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .parallelize(List.of(1), 1)
+                .map(row -> {
+                    BusyPeers.UNTIL.set(Instant.now().plusSeconds(15));
+                    TaskContext.get()
+                            .addTaskCompletionListener((TaskCompletionListener) task -> BusyPeers.UNTIL.remove());
+                    return row;
+                });
+        var stored =
+                ReplicatedRdd.of(rows.rdd(), delete -> BoxedUnit.UNIT, new ReplicatedRddTest.OneRow(), rows.classTag());
+        assertFalse(stored.lacksACopy(), "The input has one copy");
+    }
+
+    @Test
+    @KnownIssue(name = "staying-input-moves", failsWith = FirstEstimate.BROKEN)
+    void anInputThatIsSaidToStayDoesNotMove() {
+        spark.conf().set("spark.hypercube.stayRows", 1000);
+        Snapshots.define(spark, "t", "SELECT id, id % 2000 AS branch, id * 7 % 50000 AS src FROM range(200000)");
+        Snapshots.define(spark, "branches", "SELECT id AS branch, id % 5 AS region FROM range(2000)");
+        Snapshots.define(spark, "buckets", "SELECT id AS bucket, id % 7 AS risk FROM range(10001)");
+        var sql = """
+            SELECT max(r.region + b.risk + t.id)
+            FROM t JOIN branches r ON r.branch = t.branch JOIN buckets b ON b.bucket = t.src % 10001""";
+        Hypercube.expect(spark.sql("SELECT count(*) FROM t a JOIN t b ON b.branch = a.branch AND b.id = a.id + 1"));
+        Hypercube.expect(spark.sql(sql));
+
+        FirstEstimate.of(spark, sql, () -> {}).assertKept();
+    }
+
+    /** The query may have to run again, so its result is stored on a second executor. */
+    @Test
+    @KnownIssue(name = "traffic-not-counted", failsWith = "bytes are reported")
+    void networkBytesCountTheCopiesOfStoredRows() {
+        int textBytes = 20_000;
+        var sql = "SELECT rpad(a.id, %d, 'x') %s AND (a.id + 1) %% 1 = b.id %% 1".formatted(textBytes, Hops.RING);
+        var outcome = Outcome.inABatch(spark, sql);
+
+        long copiedBytes = outcome.report().otherRows() * textBytes;
+        long reported = outcome.report().networkBytes();
+        assertTrue(
+                reported >= copiedBytes,
+                "%,d bytes are reported, and copies alone had %,d".formatted(reported, copiedBytes));
+    }
+
+    /** One row on each of these executors, in a table that is taken to be large. */
+    private void defineRowsOn(List<String> places) {
+        var scheduler = new SparkSchedulerState(spark.sparkContext());
+        var placed = places.stream()
+                .map(executor -> new Tuple2<>(
+                        RowFactory.create(7L),
+                        CollectionConverters.asScala(List.of(scheduler.locationOf("127.0.0.1", executor)))
+                                .toSeq()))
+                .toList();
+        var rows = spark.sparkContext()
+                .makeRDD(CollectionConverters.asScala(placed).toSeq(), ClassTag$.MODULE$.<Row>apply(Row.class));
+        var scan = (LogicalRDD) spark.createDataFrame(rows, StructType.fromDDL("id BIGINT"))
+                .queryExecution()
+                .analyzed();
+        var session = (org.apache.spark.sql.classic.SparkSession) spark;
+        var large = Option.apply(
+                spark.range(10_000_000).queryExecution().optimizedPlan().stats());
+        var sized = new LogicalRDD(
+                scan.output(),
+                scan.rdd(),
+                scan.outputPartitioning(),
+                scan.outputOrdering(),
+                false,
+                scan.stream(),
+                session,
+                large,
+                Option.empty());
+        Dataset.ofRows(session, sized).createOrReplaceTempView("placed");
+    }
+
+    /** Kills executors, or asks for more, and waits until there are so many. */
+    private void keepExecutors(int count) {
+        var context = spark.sparkContext();
+        context.requestTotalExecutors(count, 0, Map$.MODULE$.empty());
+        executors.ids().stream().sorted().skip(count).forEach(executors::kill);
+        assertDoesNotThrow(() ->
+                Eventually.holds("there are " + count, () -> executors.ids().size() == count));
+    }
+}

@@ -1,0 +1,92 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import hypercube.spark.fuzz.Snapshots;
+import hypercube.testing.KnownIssue;
+import java.util.function.Supplier;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A query that Spark answers raises no error on a row that it excludes. */
+@Tag("slow")
+class ExcludedRowsTest {
+    /** Every account whose code is no number is in quarantine. */
+    private static final String PARSED =
+            "WITH parsed AS (SELECT id, CAST(code AS BIGINT) AS number FROM accounts) SELECT p.id, p.number FROM parsed p ";
+
+    /** Five groups have a total of 0. The rows of a group agree on first(), so there is one right answer. */
+    private static final String GROUPS =
+            "(SELECT src, first(src + 1) AS bound, sum(amount) AS total, 1000 DIV sum(amount) AS ratio FROM t GROUP BY src) g";
+
+    private static final String HOPS = "FROM t u JOIN t v ON u.dst = v.src WHERE u.src < g.bound";
+
+    private final SparkSession spark = LocalSpark.session();
+
+    @BeforeEach
+    void defineTables() {
+        Snapshots.define(
+                spark, "t", "SELECT id, id % 50 AS src, id * 7 % 50 AS dst, id % 10 AS amount FROM range(200)");
+        Snapshots.define(spark, "accounts", "SELECT id, if(id % 10 = 0, 'n/a', string(id)) AS code FROM range(400)");
+        Snapshots.define(spark, "quarantine", "SELECT id * 10 AS id FROM range(40)");
+    }
+
+    @Test
+    @KnownIssue(name = "computed-before-its-guard", failsWith = "DIVIDE_BY_ZERO")
+    void aColumnIsComputedOnlyForRowsThatPassTheSubqueryBelowIt() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        var sql = """
+            SELECT count(*), sum(ratio) FROM (
+              SELECT b.dst, 1000 DIV (b.amount - a.amount) AS ratio FROM t a JOIN t b ON b.src = a.dst
+              WHERE (a.amount, b.amount) IN (SELECT id, id + 6 FROM range(10))) pairs
+            JOIN accounts ON accounts.id = pairs.dst""";
+        assertAnswered(sql, () -> Outcome.of(spark, sql));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "LEFT ANTI JOIN quarantine q ON q.id = p.id",
+                "LEFT JOIN quarantine q ON q.id = p.id WHERE q.id IS NULL"
+            })
+    @KnownIssue(name = "night-error-on-excluded-row", failsWith = "CAST_INVALID_INPUT")
+    void aSingleTaskComputesNoColumnOfARowThatItsJoinDrops(String join) {
+        // Spark then broadcasts the quarantine, as it would a stored table of this size.
+        spark.conf().set("spark.sql.defaultSizeInBytes", 1000);
+        assertAnswered(PARSED + join, () -> Outcome.inABatch(spark, PARSED + join));
+    }
+
+    /** The condition holds for every value of rand(). */
+    @Test
+    void aSingleTaskMayDrawRandomValuesInItsJoin() {
+        var sql = """
+            SELECT t.id FROM t JOIN quarantine q ON q.id = t.src WHERE EXISTS (
+              SELECT 1 FROM t u JOIN quarantine v ON v.id = u.src WHERE u.src = t.src AND u.amount * rand() < t.amount + 100)""";
+        assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT src, ratio, (SELECT count(*) " + HOPS + ") FROM " + GROUPS + " WHERE total % 1000 <> 0",
+                "SELECT src, ratio, n FROM " + GROUPS + ", LATERAL (SELECT count(*) AS n " + HOPS
+                        + ") WHERE total % 1000 <> 0",
+                "SELECT id, ratio, (SELECT count(*) " + HOPS
+                        + ") FROM (SELECT *, 1000 DIV amount AS ratio, src + floor(rand()) AS bound FROM t) g WHERE amount % 100 <> 0"
+            })
+    @KnownIssue(name = "stored-rows-raise-unwanted-error", failsWith = "DIVIDE_BY_ZERO")
+    void whatIsStoredOnceLeavesItsErrorsToItsReaders(String sql) {
+        assertAnswered(sql, () -> Outcome.of(spark, sql));
+    }
+
+    private void assertAnswered(String sql, Supplier<Outcome> run) {
+        var expected = Outcome.pairwise(spark, sql);
+        assertFalse(expected.rows().isEmpty());
+        assertDoesNotThrow(run::get).assertAnswer(expected);
+    }
+}

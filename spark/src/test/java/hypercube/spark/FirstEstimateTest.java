@@ -1,0 +1,154 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.spark.fuzz.Snapshots;
+import hypercube.testing.KnownIssue;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All the rows that a query moves stay within 1.5 times the first estimate that it is told. */
+@Tag("slow")
+@Timeout(300)
+class FirstEstimateTest {
+    private static final String PAIRS =
+            "WITH pairs AS (SELECT src, dst, sum(cents) AS total FROM t GROUP BY src, dst) ";
+
+    private final SparkSession spark = LocalSpark.session(Map.of("spark.sql.autoBroadcastJoinThreshold", -1));
+
+    @BeforeEach
+    void defineTables() {
+        Snapshots.define(spark, "t", """
+            SELECT id, id % 1000 AS src, pmod(xxhash64(id), 1000) AS dst, pmod(xxhash64(id, 1), 100000) AS cents, id % 100 AS kind,
+                   if(id % 100 = 0, 'n/a', string(id)) AS ref
+            FROM range(12000)""");
+        Snapshots.define(spark, "kinds", "SELECT id AS kind FROM range(1, 100)");
+        Snapshots.define(spark, "watchlist", "SELECT id * 100 AS account FROM range(3)");
+    }
+
+    @Test
+    void forOneBlock() {
+        assertKept("SELECT count(*) FROM t a JOIN t b ON b.src = a.dst AND b.dst = a.src");
+    }
+
+    /** Every account pays several times, so only a part of a group can divide by zero. */
+    @Test
+    @KnownIssue(name = "rerun-outgrows-estimate", failsWith = FirstEstimate.BROKEN)
+    void whenAReducedQueryMeetsAnErrorThatIsNotItsOwn() {
+        assertKeptInABatch("""
+            SELECT count(*), sum(share), sum(receipts) FROM t a JOIN (
+              SELECT *, 1000 % (count(*) OVER (PARTITION BY src) - 1) AS share
+              FROM (SELECT *, count(*) OVER (PARTITION BY dst) AS receipts FROM t) WHERE receipts > 0) b ON b.src = a.dst
+            WHERE a.id = 7""");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"""
+        SELECT count(*) FROM (SELECT DISTINCT a.dst FROM t a JOIN t b ON b.id = a.id + 1 WHERE a.id < 9 AND b.id < 9) s
+        JOIN t a ON a.src % 10 = s.dst % 10 JOIN t b ON b.src = a.dst AND b.dst = a.src""", """
+        WITH RECURSIVE reached(account, hops) AS (
+          SELECT a.dst, 1 FROM t a JOIN t b ON b.id = a.id + 1 WHERE a.id < 9 AND b.id < 9
+          UNION ALL SELECT t.dst, hops + 1 FROM reached r JOIN t ON t.src = r.account WHERE hops < 3)
+        SELECT count(*) FROM reached"""})
+    @KnownIssue(name = "later-blocks-outgrow-estimate", failsWith = FirstEstimate.BROKEN)
+    void whenOneBlockFeedsAnother(String sql) {
+        assertKept(sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"""
+        WITH one AS (SELECT dst, min(cents) AS least FROM t WHERE id < 3 GROUP BY dst),
+        two AS (SELECT t.dst, min(t.cents) AS least FROM one f JOIN t ON t.src = f.dst AND t.cents > f.least / 9 GROUP BY t.dst)
+        SELECT count(*) FROM two f JOIN t ON t.src = f.dst AND t.cents > f.least / 9""", """
+        SELECT count(*) FROM (SELECT DISTINCT a.kind FROM t a JOIN t b ON b.src = a.dst WHERE a.cents > 99000) s
+        JOIN kinds k ON k.kind = s.kind"""})
+    @KnownIssue(name = "later-blocks-outgrow-estimate", failsWith = FirstEstimate.BROKEN)
+    void whenStagesOrSingleCellsFeedEachOther(String sql) {
+        assertKeptInABatch(sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(b.id) FROM t a LEFT JOIN t b ON b.src = a.dst AND b.dst = a.src",
+                "SELECT count(*) FROM t a JOIN t b ON b.src = a.dst WHERE a.id < 9 AND b.id < 2000 AND EXISTS (SELECT 1 FROM t c WHERE c.src = b.dst AND c.dst = a.src)",
+                "SELECT count(*) FROM t a JOIN kinds k ON k.kind = a.kind JOIN t b ON b.id = CAST(a.ref AS BIGINT)"
+            })
+    @KnownIssue(name = "joins-without-estimate", failsWith = FirstEstimate.BROKEN)
+    void whenAJoinIsLeftToSpark(String sql) {
+        assertKept(sql);
+    }
+
+    @Test
+    @KnownIssue(name = "stage-outside-estimate", failsWith = FirstEstimate.BROKEN)
+    void whenAStageIsLaidOut() {
+        assertKeptInABatch(PAIRS + """
+            SELECT count(*) FROM pairs a JOIN pairs b ON b.src = a.dst AND b.total BETWEEN a.total * 0.8 AND a.total
+            JOIN pairs c ON c.src = b.dst AND c.dst = a.src AND c.total BETWEEN b.total * 0.8 AND b.total""");
+    }
+
+    @Test
+    @KnownIssue(name = "layout-outside-estimate", failsWith = "were laid out again")
+    void whenALostLayoutIsBuiltAgain() {
+        var sql = "SELECT count(*) FROM t a JOIN t b ON b.src = a.dst WHERE a.id < 9";
+        assertEquals(1, Outcome.inABatch(spark, sql).singleCells());
+
+        var run = FirstEstimate.of(spark, sql, () -> BatchLayouts.lose(spark));
+        long moved = run.outcome().report().layoutRows();
+        assertTrue(
+                moved <= 1.5 * run.layoutRows(),
+                "%,d rows were laid out again, and %,d were told".formatted(moved, run.layoutRows()));
+    }
+
+    @Test
+    @KnownIssue(name = "single-cell-fetches-twice", failsWith = "The cell's rows were fetched again")
+    void whenAFullJoinReadsASingleCellsInputTwice() {
+        Snapshots.define(spark, "tiers", "SELECT id AS tier, 30000 * id AS least FROM range(1, 4)");
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10m");
+        spark.conf().set("spark.sql.defaultSizeInBytes", 100);
+        var sql = """
+            SELECT count(*), count(a.id) FROM (
+              SELECT r.tier, s.id FROM tiers r
+              %s JOIN (SELECT * FROM t WHERE src IN (SELECT account FROM watchlist)) s ON s.cents > r.least) a
+            JOIN tiers n ON n.tier = coalesce(a.tier, 1)""";
+
+        assertEquals(1, Outcome.inABatch(spark, sql.formatted("RIGHT")).accuracy());
+        double accuracy = Outcome.inABatch(spark, sql.formatted("FULL")).accuracy();
+        assertTrue(accuracy <= 1.5, "The cell's rows were fetched again: " + accuracy + " times the estimate");
+    }
+
+    @Test
+    @KnownIssue(name = "sort-outside-estimate", failsWith = FirstEstimate.BROKEN)
+    void whenTheJoinsOutputIsSorted() {
+        assertKept("SELECT a.id, b.id FROM t a JOIN t b ON b.src = a.dst ORDER BY a.cents + b.cents");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"SELECT DISTINCT src, dst FROM t", "SELECT * FROM t WHERE cents > (SELECT avg(cents) FROM t)"})
+    @KnownIssue(name = "explain-disagrees", failsWith = "explain gave 0")
+    void andWithinThatOfExplain(String firstHop) {
+        spark.conf().set("spark.hypercube.workers", 8);
+        var sql = "SELECT count(*) FROM (" + firstHop
+                + ") a JOIN t b ON b.src = a.dst JOIN t c ON c.src = b.dst AND c.dst = a.src";
+        long told = Hypercube.explain(spark.sql(sql)).rows();
+        long rows = Outcome.of(spark, sql).report().shuffledRows();
+        assertTrue(rows <= 1.5 * told, "%,d rows were shuffled, and explain gave %,d".formatted(rows, told));
+    }
+
+    private void assertKeptInABatch(String sql) {
+        Hypercube.expect(spark.sql(sql));
+        assertKept(sql);
+    }
+
+    private void assertKept(String sql) {
+        FirstEstimate.of(spark, sql, () -> {}).assertKept();
+    }
+}

@@ -1,0 +1,60 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import hypercube.testing.KnownIssue;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A program may read a join's rows twice in one job or query, as it may those of Spark's joins. */
+@Tag("slow")
+class RereadJoinTest {
+    private static final String PAIRS = "SELECT a.id AS x, b.id AS y FROM t a JOIN t b ON b.src = a.dst";
+
+    private final SparkSession spark = LocalSpark.session();
+
+    @BeforeEach
+    void defineTable() {
+        spark.sql("SELECT id, pmod(hash(id), 300) AS src, pmod(hash(id, 1), 300) AS dst FROM range(300)")
+                .createOrReplaceTempView("t");
+    }
+
+    @Test
+    @KnownIssue(name = "join-read-twice", failsWith = "SLACK_EXHAUSTED")
+    void onBothSidesOfALazyCheckpointsOuterJoin(@TempDir Path folder) {
+        spark.sparkContext().setCheckpointDir(folder.toString());
+        assertCountsAsSparkDoes(() -> {
+            var rows = spark.sql(PAIRS).checkpoint(false);
+            return rows.join(rows.selectExpr("y AS x"), "x", "left").count();
+        });
+    }
+
+    @Test
+    @KnownIssue(name = "join-read-twice", failsWith = "SLACK_EXHAUSTED")
+    void inACartesianProduct() {
+        var numbers = JavaSparkContext.fromSparkContext(spark.sparkContext()).parallelize(List.of(1, 2, 3, 4), 2);
+        assertCountsAsSparkDoes(
+                () -> numbers.cartesian(spark.sql(PAIRS).javaRDD()).count());
+    }
+
+    @Test
+    @KnownIssue(name = "join-read-twice", failsWith = "may not go on")
+    void zippedWithThemselves() {
+        assertCountsAsSparkDoes(() -> {
+            var rows = spark.sql(PAIRS).javaRDD();
+            return rows.zip(rows).count();
+        });
+    }
+
+    private void assertCountsAsSparkDoes(Supplier<Long> program) {
+        assertEquals(Outcome.withoutEngine(spark, program), assertDoesNotThrow(program::get));
+    }
+}

@@ -1,0 +1,135 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.core.shuffle.MemoryBudget;
+import hypercube.spark.driver.DriverRuntime;
+import hypercube.spark.executor.ExecutorRuntime;
+import hypercube.spark.fuzz.Snapshots;
+import hypercube.testing.KnownIssue;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A Spark whose limits are so small that little data reaches them. The JVM's heap is never near its end. */
+@Tag("slow")
+@Timeout(300)
+class SmallDriverTest {
+    private static SparkSession driver;
+
+    private final SparkSession spark = driver.newSession();
+
+    /** Spark manages 64 MiB, and takes a hundredth of its usual limit in results. */
+    @BeforeAll
+    static void start() {
+        driver = LocalSpark.start(
+                "local[2]",
+                Map.of(
+                        "spark.testing.memory",
+                        940 << 20,
+                        "spark.memory.fraction",
+                        0.1,
+                        "spark.buffer.pageSize",
+                        "1m",
+                        "spark.driver.maxResultSize",
+                        "10m"));
+    }
+
+    @AfterAll
+    static void stop() {
+        driver.stop();
+    }
+
+    /** The small join's task stops at its first row. The large one would need all the memory. */
+    @Test
+    @KnownIssue(name = "join-waits-for-own-limit", failsWith = "The finished join still counts")
+    void aJoinThatWasNotReadToItsEndKeepsNoOtherWaiting() throws Exception {
+        var pairs = "FROM range(20000) x JOIN range(20000) y ON x.id % 1000 = y.id % 1000";
+        assertTrue(admitsALargeJoinAfter("SELECT count(*) " + pairs));
+        assertTrue(admitsALargeJoinAfter("SELECT EXISTS (SELECT 1 " + pairs + ")"), "The finished join still counts");
+    }
+
+    @Test
+    @KnownIssue(name = "night-out-of-heap", failsWith = "UNABLE_TO_ACQUIRE_MEMORY")
+    void cellsAndLayoutsLeaveMemoryForSparksOperators() throws Exception {
+        DriverRuntime.of(spark.sparkContext()).greetExecutors();
+        var runtime = ExecutorRuntime.here();
+        var forLayouts = (MemoryBudget) FieldUtils.readField(runtime.layouts(), "memory", true);
+        try (var layouts = exhaust(forLayouts);
+                var cells = exhaust(runtime.memory())) {
+            assertDoesNotThrow(() -> spark.sql("SELECT id FROM range(0, 1000, 1, 1) SORT BY hash(id)")
+                    .collect());
+        }
+    }
+
+    /** 1,500 payments into one account and 1,500 out of it make over two million paths. */
+    @Test
+    @KnownIssue(name = "night-hash-join-out-of-memory", failsWith = "not enough memory to build hash map")
+    void aSingleTasksHashJoinKeepsWithinMemory() {
+        Snapshots.define(spark, "t", """
+            SELECT 1 + id AS src, 0L AS dst, id % 1000 AS amount FROM range(1500)
+            UNION ALL SELECT 0, 100000 + id, id % 900 FROM range(1500)
+            UNION ALL SELECT 1 + id, 100000 + id, id % 700 FROM range(1500)""");
+        var sql = """
+            SELECT count(*) FROM t WHERE NOT EXISTS (
+              SELECT 1 FROM t x JOIN t y ON x.dst = y.src WHERE x.src = t.src AND y.dst = t.dst AND x.amount + y.amount > t.amount * 3)""";
+        var expected = Outcome.of(spark, sql).answer();
+        assertDoesNotThrow(() -> Outcome.inABatch(spark, sql)).assertAnswer(expected);
+    }
+
+    /** What a split reports grows with the workers and not with its rows. A table of full size has 6,000 splits. */
+    @Test
+    @KnownIssue(name = "sketches-pass-the-result-limit", failsWith = "spark.driver.maxResultSize")
+    void theSketchesOfManySplitsFitTheDriver() {
+        spark.conf().set("spark.hypercube.workers", 2000);
+        var ring = spark.sql("""
+            WITH t AS (SELECT id, id AS src, id - id % 4 + (id + 1) % 4 AS dst, 20000 - id % 4 AS amount FROM range(0, 4000, 1, 60))
+            SELECT count(*) FROM t a
+            JOIN t b ON b.src = a.dst AND b.id >= 1
+            JOIN t c ON c.src = b.dst AND c.id >= 2
+            JOIN t d ON d.src = c.dst AND d.id >= 3 AND d.dst = a.src AND d.amount < a.amount""");
+        assertEquals(
+                1, assertDoesNotThrow(() -> Hypercube.explain(ring)).blocks().size());
+    }
+
+    private boolean admitsALargeJoinAfter(String sql) throws Exception {
+        var large = DriverRuntime.of(spark.sparkContext()).traffic().enter();
+        var asked = new AtomicInteger();
+        var admission = new FutureTask<Void>(
+                () -> large.admit(
+                        () -> {
+                            asked.incrementAndGet();
+                            return 100L;
+                        },
+                        100),
+                null);
+        try (var query = Hypercube.scope(spark)) {
+            spark.sql(sql).collect();
+            new Thread(admission).start();
+            Eventually.holds("it is admitted or keeps waiting", () -> admission.isDone() || asked.get() > 20);
+            return admission.isDone();
+        } finally {
+            admission.cancel(true);
+            large.leave();
+        }
+    }
+
+    /** Reserves all that the budget gives, until the result is closed. */
+    private static AutoCloseable exhaust(MemoryBudget budget) {
+        long stepBytes = 1 << 10;
+        long steps = Stream.generate(() -> budget.tryReserve(stepBytes))
+                .takeWhile(isGiven -> isGiven)
+                .count();
+        return () -> budget.release(steps * stepBytes);
+    }
+}
