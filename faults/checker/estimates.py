@@ -90,11 +90,17 @@ def reported_joins(history):
 
 
 def night_runs(history):
-    """Each run of each query of each night, once, as (label, began, ended, its fields)."""
+    """Each run of each query of each night, once, as (label, began, ended, its fields).
+
+    At a URL, a run may find the result that an earlier run has published unseen. If the night takes that, nothing failed.
+    """
     for name, starts in nights(history).items():
         summary = next((start.reply["summary"] for start in reversed(starts) if start.reply.get("summary")), {})
         for query in summary.get("queries", []):
             for run in query.get("runs", []):
+                found_result = (run.get("error") or {}).get("code") == "OUTPUT_EXISTS"
+                if found_result and starts[0].sent.get("url") and query["status"] == "complete":
+                    run = run | {"error": None}
                 began = run["started_epoch_millis"] / 1000
                 yield f"{name}/{query['name']}", began, began + (run.get("seconds") or 0), run
 
