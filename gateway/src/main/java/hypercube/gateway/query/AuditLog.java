@@ -4,8 +4,9 @@ import hypercube.gateway.Json;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.io.Writer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -25,7 +26,7 @@ import org.sparkproject.connect.protobuf.Message;
 public final class AuditLog {
     private final String gateway;
     private final UnaryOperator<String> withoutTokens;
-    private final Writer out;
+    private final OutputStream out;
 
     /** @param withoutTokens takes out any token that a user has put into a request */
     AuditLog(String gateway, Optional<Path> file, UnaryOperator<String> withoutTokens) throws IOException {
@@ -33,9 +34,9 @@ public final class AuditLog {
         this.withoutTokens = withoutTokens;
         if (file.isPresent()) {
             Files.createDirectories(file.get().toAbsolutePath().getParent());
-            out = Files.newBufferedWriter(file.get(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+            out = Files.newOutputStream(file.get(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         } else {
-            out = Writer.nullWriter();
+            out = OutputStream.nullOutputStream();
         }
     }
 
@@ -107,7 +108,8 @@ public final class AuditLog {
         details.forEach(
                 (key, value) -> line.put(key, value instanceof String text ? withoutTokens.apply(text) : value));
         try {
-            out.append(Json.write(line)).append('\n').flush();
+            // A text may hold half a character. A Writer would refuse it, keep it, and so refuse every later line too.
+            out.write((Json.write(line) + "\n").getBytes(StandardCharsets.UTF_8));
         } catch (IOException e) {
             throw new UncheckedIOException("The audit log cannot be written: " + e.getMessage(), e);
         }
