@@ -7,7 +7,7 @@ import time
 import urllib.error
 import urllib.request
 from base64 import b64encode
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from conftest import ACCOUNTS, ADMIN_TOKEN
@@ -181,15 +181,27 @@ def test_an_interrupt_ends_a_plain_query(ann):
     assert json.loads(ann.sql("CALL report()").first().report)["error"]["code"] == "CANCELLED"
 
 
-def test_revoking_a_token_ends_its_queries_and_its_sessions(gateway, admin, add_user):
+@pytest.mark.parametrize("procedure", ["revoke_user", "add_user"])
+def test_revoking_or_replacing_a_token_ends_its_queries_and_its_sessions(gateway, admin, add_user, procedure):
     leaver = gateway.connect(add_user("leaver"))
     with ThreadPoolExecutor() as threads:
         run = threads.submit(leaver.sql, "CALL run(:sql, id => 'last')", {"sql": ENDLESS})
         await_running(leaver, "last")
-        admin.sql("CALL revoke_user('leaver')")
+        admin.sql(f"CALL {procedure}('leaver')")
         assert "BAD_CREDENTIALS" in str(run.exception())
     with pytest.raises(Exception, match="BAD_CREDENTIALS"):
         leaver.sql("SELECT 1")
+
+
+def test_a_change_of_limits_stops_no_query(gateway, admin, add_user):
+    stayer = gateway.connect(add_user("stayer"))
+    with ThreadPoolExecutor() as threads:
+        run = threads.submit(stayer.sql, "CALL run(:sql, id => 'long')", {"sql": ENDLESS})
+        await_running(stayer, "long")
+        admin.sql("CALL limit_user('stayer', queries => 2)")
+        wait([run], timeout=1.5)
+        stayer.sql("CALL cancel('long')")
+        assert "[CANCELLED]" in str(run.exception())
 
 
 def test_a_session_can_be_stopped(gateway, add_user):

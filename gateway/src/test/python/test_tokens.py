@@ -3,6 +3,7 @@
 import contextlib
 import queue
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
@@ -59,3 +60,34 @@ def test_asking_for_an_errors_details_opens_no_session_past_the_limit(channel, a
     open_session(channel, token, ids[0])
     with pytest.raises(grpc.RpcError, match="LIMIT_REACHED"):
         open_session(channel, token, ids[-1])
+
+
+def test_requests_that_come_together_open_no_session_past_the_limit(channel, add_user):
+    token = add_user("hasty")
+
+    def opens(_):
+        with contextlib.suppress(grpc.RpcError):
+            open_session(channel, token, str(uuid.uuid4()))
+            return True
+
+    with ThreadPoolExecutor(2 * SESSIONS) as threads:
+        assert list(threads.map(opens, range(2 * SESSIONS))).count(True) == SESSIONS
+
+
+def test_a_session_that_is_released_under_an_open_call_is_still_its_users(gateway, channel, add_user):
+    """Spark would open it again by itself, as nobody's, and without a look at the limit."""
+    token = add_user("returner")
+    request = proto.ExecutePlanRequest(session_id=str(uuid.uuid4()))
+    request.plan.root.sql.query = "SELECT 'returned'"
+    sent = queue.Queue()
+    execute = channel.stream_stream("/spark.connect.SparkConnectService/ExecutePlan", type(request).SerializeToString)
+    answers = execute(iter(sent.get, None), metadata=bearing(token))
+    sent.put(request)
+    while not any(line["user"] == "returner" for line in gateway.audit()):
+        pass
+    open_session(channel, token, request.session_id)
+    release = proto.ReleaseSessionRequest(session_id=request.session_id, allow_reconnect=True)
+    SparkConnectServiceStub(channel).ReleaseSession(release, metadata=bearing(token))
+
+    sent.put(None)
+    assert list(answers)

@@ -37,12 +37,17 @@ public final class UserRegistry {
 
     private record StoredUser(User user, String tokenHash) {}
 
-    private record Copy(Map<String, StoredUser> byName, Map<String, Long> modifiedMillis, long readNanos) {}
+    /** @param learntNanos by a token's hash, when this gateway began to accept it */
+    private record Copy(
+            Map<String, StoredUser> byName,
+            Map<String, Long> modifiedMillis,
+            Map<String, Long> learntNanos,
+            long readNanos) {}
 
     private final Path folder;
     private final String adminToken;
     private final String adminHash;
-    private volatile Copy copy = new Copy(Map.of(), Map.of(), System.nanoTime() - TRUSTED.toNanos());
+    private volatile Copy copy = new Copy(Map.of(), Map.of(), Map.of(), System.nanoTime() - TRUSTED.toNanos());
 
     public UserRegistry(Path folder, String adminToken) {
         this.folder = folder;
@@ -76,6 +81,14 @@ public final class UserRegistry {
         return name.equals(ADMIN.name())
                 ? Optional.of(ADMIN)
                 : Optional.ofNullable(copy.byName().get(name)).map(StoredUser::user);
+    }
+
+    /** False if, within that time, this gateway has learnt that the user's token is revoked or replaced. */
+    public boolean hasKeptToken(String name, Duration during) {
+        Copy known = copy;
+        StoredUser entry = known.byName().get(name);
+        return name.equals(ADMIN.name())
+                || entry != null && System.nanoTime() - known.learntNanos().get(entry.tokenHash()) >= during.toNanos();
     }
 
     public List<User> all() {
@@ -120,7 +133,11 @@ public final class UserRegistry {
             byName.put(name, same ? copy.byName().get(name) : read(file.getPath()));
             modifiedMillis.put(name, file.getModificationTime());
         }
-        copy = new Copy(byName, modifiedMillis, startNanos);
+        var learntNanos = new HashMap<String, Long>();
+        for (StoredUser entry : byName.values()) {
+            learntNanos.put(entry.tokenHash(), copy.learntNanos().getOrDefault(entry.tokenHash(), System.nanoTime()));
+        }
+        copy = new Copy(byName, modifiedMillis, learntNanos, startNanos);
     }
 
     private FileStatus[] list() throws IOException {
@@ -144,7 +161,7 @@ public final class UserRegistry {
         // Two writes in one millisecond look alike in a listing.
         var modifiedMillis = new HashMap<>(copy.modifiedMillis());
         modifiedMillis.remove(name);
-        copy = new Copy(copy.byName(), modifiedMillis, copy.readNanos());
+        copy = new Copy(copy.byName(), modifiedMillis, copy.learntNanos(), copy.readNanos());
         refresh();
     }
 

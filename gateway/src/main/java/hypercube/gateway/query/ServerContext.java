@@ -169,8 +169,8 @@ public final class ServerContext {
             } else if (query.elapsed().compareTo(timeout) > 0) {
                 query.stop(
                         ErrorCode.CANCELLED, "The query ran longer than " + GatewaySetting.QUERY_TIMEOUT.key() + ".");
-            } else if (users.isPresent() && users.get().named(user).isEmpty()) {
-                query.stop(ErrorCode.BAD_CREDENTIALS, "The token of " + user + " has been revoked.");
+            } else if (users.isPresent() && !users.get().hasKeptToken(user, query.elapsed())) {
+                query.stop(ErrorCode.BAD_CREDENTIALS, "The token of " + user + " has been revoked or replaced.");
             }
         }
     }

@@ -20,6 +20,7 @@ import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.connect.proto.ReattachExecuteRequest;
 import org.apache.spark.connect.proto.ReleaseSessionRequest;
 import org.apache.spark.connect.proto.UserContext;
+import org.apache.spark.sql.classic.SparkSession;
 import org.sparkproject.connect.grpc.Context;
 import org.sparkproject.connect.grpc.ForwardingServerCallListener.SimpleForwardingServerCallListener;
 import org.sparkproject.connect.grpc.Grpc;
@@ -43,6 +44,9 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
     /** Wrong tokens logged in a second, at most, so that a stranger cannot fill the disk. */
     private static final RateLimiter BAD_TOKENS_LOGGED_PER_SECOND = RateLimiter.create(10);
 
+    /** Held from counting an analyst's sessions until the new one is among them. */
+    private static final Object OPENING = new Object();
+
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
@@ -51,15 +55,14 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
         }
         return new SimpleForwardingServerCallListener<>(next.startCall(call, headers)) {
             private boolean refused;
-            private boolean onlyAnalyses;
+            private Message accepted;
 
             @Override
             @SuppressWarnings("unchecked")
             public void onMessage(Q request) {
-                onlyAnalyses = request instanceof AnalyzePlanRequest;
                 refused = refused
                         || !passes(call, headers, user -> {
-                            Message accepted = letIn((Message) request, user);
+                            accepted = letIn((Message) request, user);
                             if (accepted instanceof ExecutePlanRequest execution) {
                                 abandonIfCancelled(execution);
                             }
@@ -67,10 +70,11 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
                         });
             }
 
-            /** This is where Spark begins to handle the request. */
+            /** This is where Spark begins to handle the request. Its session may have been released since it came. */
             @Override
             public void onHalfClose() {
-                if (!refused && passes(call, headers, user -> {})) {
+                if (!refused && passes(call, headers, user -> openSessionOf(accepted, user))) {
+                    boolean onlyAnalyses = accepted instanceof AnalyzePlanRequest;
                     Runnable handler = super::onHalfClose;
                     try (var scope = VersionScope.open(spark)) {
                         PlainQueryInterceptor.during(onlyAnalyses ? () -> PlanningGuard.during(handler) : handler);
@@ -102,24 +106,20 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
 
     private Message letIn(Message request, Optional<User> user) {
         var contextField = request.getDescriptorForType().findFieldByName("user_context");
-        String name = user.map(User::name).orElse(((UserContext) request.getField(contextField)).getUserId());
+        String name = user.map(User::name).orElse(sessionOf(request).user());
         Message own = request.toBuilder()
                 .setField(contextField, UserContext.newBuilder().setUserId(name).build())
                 .build();
         serverContext.audit().received(name, own);
-        Optional<User> analyst = user.filter(known -> !known.mayDoAnything());
-        analyst.ifPresent(known -> new RequestGuard(known, serverContext.pathGuard()).check(own));
+        user.filter(known -> !known.mayDoAnything())
+                .ifPresent(analyst -> new RequestGuard(analyst, serverContext.pathGuard()).check(own));
         if (own instanceof AnalyzePlanRequest) {
             PlanningGuard.checkAnalysisRequest(own);
         }
-        String sessionId =
-                (String) request.getField(request.getDescriptorForType().findFieldByName("session_id"));
-        if (request instanceof ReattachExecuteRequest reattach) {
-            refuseIfInDoubt(new ConnectSession(name, sessionId), reattach);
+        if (own instanceof ReattachExecuteRequest reattach) {
+            refuseIfInDoubt(sessionOf(own), reattach);
         }
-        if (!(request instanceof ReleaseSessionRequest)) {
-            open(new ConnectSession(name, sessionId), analyst);
-        }
+        openSessionOf(own, user);
         return own instanceof ExecutePlanRequest execution && !execution.hasOperationId()
                 ? execution.toBuilder()
                         .setOperationId(UUID.randomUUID().toString())
@@ -155,27 +155,47 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
     private static void abandon(ExecutePlanRequest execution) {
         if (execution.getRequestOptionsList().stream()
                 .noneMatch(option -> option.getReattachOptions().getReattachable())) {
-            new ConnectSession(execution.getUserContext().getUserId(), execution.getSessionId())
-                    .interrupt(execution.getOperationId());
+            sessionOf(execution).interrupt(execution.getOperationId());
         }
     }
 
-    private void open(ConnectSession wanted, Optional<User> analyst) {
-        if (analyst.isPresent() && !wanted.isOpen()) {
+    private static ConnectSession sessionOf(Message request) {
+        var type = request.getDescriptorForType();
+        return new ConnectSession(
+                ((UserContext) request.getField(type.findFieldByName("user_context"))).getUserId(),
+                (String) request.getField(type.findFieldByName("session_id")));
+    }
+
+    /** @param request null if the client has ended a call without sending one */
+    private void openSessionOf(Message request, Optional<User> user) {
+        if (request == null || request instanceof ReleaseSessionRequest) {
+            return;
+        }
+        ConnectSession wanted = sessionOf(request);
+        boolean analyst = user.filter(known -> !known.mayDoAnything()).isPresent();
+        try {
+            var session = analyst && !wanted.isOpen() ? openWithinLimit(wanted) : wanted.open();
+            session.sessionState().conf().setConfString(ServerContext.CALLER, wanted.user());
+            if (analyst) {
+                // A hint would hand a join to Spark, whose joins have no estimate and so no limit.
+                session.conf().set("spark.sql.optimizer.disableHints", true);
+            }
+        } catch (CodedException refusal) {
+            throw refusal;
+        } catch (Exception closedOrMalformed) {
+            // Spark is about to find the same, and says so in the words that its clients act on.
+        }
+    }
+
+    private SparkSession openWithinLimit(ConnectSession wanted) {
+        synchronized (OPENING) {
             int open = ConnectSession.countOf(wanted.user());
-            if (open >= GatewaySetting.ANALYST_SESSIONS.count(serverContext.conf())) {
+            if (!wanted.isOpen() && open >= GatewaySetting.ANALYST_SESSIONS.count(serverContext.conf())) {
                 throw new CodedException(
                         ErrorCode.LIMIT_REACHED,
                         "%s already has %d sessions. Stop one.".formatted(wanted.user(), open));
             }
-        }
-        try {
-            var session = wanted.open();
-            session.sessionState().conf().setConfString(ServerContext.CALLER, wanted.user());
-            // A hint would hand a join to Spark, whose joins have no estimate and so no limit.
-            analyst.ifPresent(any -> session.conf().set("spark.sql.optimizer.disableHints", true));
-        } catch (Exception closedOrMalformed) {
-            // Spark is about to find the same, and says so in the words that its clients act on.
+            return wanted.open();
         }
     }
 
