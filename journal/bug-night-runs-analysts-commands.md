@@ -13,5 +13,9 @@ is not followed either. A file that is refused fails alone, also under `--explai
 **Test.** `test_a_nights_query_has_an_analysts_rights_whoever_sends_it` with the stock client, `BatchQueryTest`, and
 `NightExplainTest.aBadQueryIsNamedAndTheOthersArePlanned`.
 
+**A second reader** found that one analyst could stop the whole night with a folder that cannot be read, or with a file of 3 GiB. Each now fails alone.
+`BatchQueryTest` has both, but skips the first for a user who can read every folder.
+
 **Cost.** On a secure cluster, a night's file can use only the SQL that an analyst can. On any cluster, a deeper link to a folder, or to a file
 outside the night, is now a failed query.
+A night's file may have 16 MiB at most.

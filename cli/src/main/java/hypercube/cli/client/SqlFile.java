@@ -3,7 +3,6 @@ package hypercube.cli.client;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -18,12 +17,12 @@ public final class SqlFile {
     private SqlFile() {}
 
     public static String read(Path file) {
-        return read(file, () -> Files.newInputStream(file));
+        return read(file, () -> Files.readAllBytes(file));
     }
 
-    public static String read(Path file, IOSupplier<InputStream> open) {
-        try (var in = open.get()) {
-            var text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(in.readAllBytes()));
+    public static String read(Path file, IOSupplier<byte[]> content) {
+        try {
+            var text = StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(content.get()));
             return text.toString().replaceFirst(BYTE_ORDER_MARK, "");
         } catch (CharacterCodingException notText) {
             throw new CodedException(ErrorCode.CORRUPT_FILE, file + " is not text in UTF-8.");

@@ -24,6 +24,8 @@ import java.util.Set;
  * @param roots where the folder and its first-level folders really are
  */
 record BatchFolder(Path path, List<Path> roots) {
+    private static final int MAX_QUERY_MEBIBYTES = 16;
+
     static BatchFolder at(Path path) throws IOException {
         var roots = new ArrayList<>(List.of(path.toRealPath()));
         for (Path entry : entriesOf(path)) {
@@ -38,7 +40,7 @@ record BatchFolder(Path path, List<Path> roots) {
         return file.toFile().getName().matches(".+\\.sql");
     }
 
-    /** Every .sql file, and every deeper link to a folder, which is not followed but may stand for queries. */
+    /** Every .sql file, and what may stand for queries but is not entered: a deeper link to a folder, or an unreadable one. */
     List<Path> queryFiles() throws IOException {
         var files = new ArrayList<Path>();
         for (Path entry : entriesOf(path)) {
@@ -54,22 +56,36 @@ record BatchFolder(Path path, List<Path> roots) {
     /** A refusal names neither what a link points to nor anything in it. */
     String read(Path file) {
         return SqlFile.read(file, () -> {
-            Path real = file.toRealPath();
-            Path root = roots.stream()
-                    .filter(real::startsWith)
-                    .findFirst()
-                    .filter(any -> hasQueryName(real) && Files.isRegularFile(real))
-                    .orElseThrow(
-                            () -> new CodedException(
-                                    ErrorCode.FORBIDDEN,
-                                    file
-                                            + " is not a .sql file of this night, nor a link to one. Put the query itself there."));
-            try (var folder = Files.newDirectoryStream(root)) {
-                return folder instanceof SecureDirectoryStream<Path> secure
-                        ? openWithoutLinks(secure, root.relativize(real))
-                        : Files.newInputStream(real, NOFOLLOW_LINKS);
+            try (var in = open(file)) {
+                byte[] content = in.readNBytes(MAX_QUERY_MEBIBYTES << 20);
+                if (in.read() >= 0) {
+                    throw new CodedException(
+                            ErrorCode.BAD_SQL,
+                            "%s has more than %d MiB, which is the most for a night's query."
+                                    .formatted(file, MAX_QUERY_MEBIBYTES));
+                }
+                return content;
             }
         });
+    }
+
+    private InputStream open(Path file) throws IOException {
+        Path real = file.toRealPath();
+        if (Files.isDirectory(real) && !canEnter(real)) {
+            throw new CodedException(ErrorCode.FORBIDDEN, "The folder " + file + " cannot be read.");
+        }
+        Path root = roots.stream()
+                .filter(real::startsWith)
+                .findFirst()
+                .filter(any -> hasQueryName(real) && Files.isRegularFile(real))
+                .orElseThrow(() -> new CodedException(
+                        ErrorCode.FORBIDDEN,
+                        file + " is not a .sql file of this night, nor a link to one. Put the query itself there."));
+        try (var folder = Files.newDirectoryStream(root)) {
+            return folder instanceof SecureDirectoryStream<Path> secure
+                    ? openWithoutLinks(secure, root.relativize(real))
+                    : Files.newInputStream(real, NOFOLLOW_LINKS);
+        }
     }
 
     /** Goes down one name at a time, since any of them may have become a link since the path was checked. */
@@ -83,6 +99,10 @@ record BatchFolder(Path path, List<Path> roots) {
     }
 
     private static void addQueryFiles(Path folder, List<Path> files) throws IOException {
+        if (!canEnter(folder)) {
+            files.add(folder);
+            return;
+        }
         for (Path entry : entriesOf(folder)) {
             if (Files.isDirectory(entry, NOFOLLOW_LINKS)) {
                 addQueryFiles(entry, files);
@@ -90,6 +110,10 @@ record BatchFolder(Path path, List<Path> roots) {
                 files.add(entry);
             }
         }
+    }
+
+    private static boolean canEnter(Path folder) {
+        return Files.isReadable(folder) && Files.isExecutable(folder);
     }
 
     private static List<Path> entriesOf(Path folder) throws IOException {

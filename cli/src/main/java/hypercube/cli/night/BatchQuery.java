@@ -28,7 +28,7 @@ public record BatchQuery(String name, Path file, BatchFolder folder) {
         return all;
     }
 
-    /** A link to a folder is a query that fails, under a name that no file's query has. */
+    /** A folder that is not entered is a query that fails, under a name that no file's query has. */
     private static String nameOf(Path file, boolean isFolder) {
         return isFolder ? file + "/" : file.toString().replaceFirst("\\.sql$", "");
     }

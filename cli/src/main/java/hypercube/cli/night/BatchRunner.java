@@ -194,7 +194,7 @@ public final class BatchRunner {
         var checked = new AtomicInteger();
         BackgroundThreads.forEach(batch, checksAtOnce(), query -> {
             int number = checked.getAndIncrement();
-            var inside = Optional.ofNullable(names.ceiling(query.name() + "/"))
+            var inside = Optional.ofNullable(names.higher(query.name() + "/"))
                     .filter(name -> name.startsWith(query.name() + "/"));
             if (inside.isPresent()) {
                 runner.fail(

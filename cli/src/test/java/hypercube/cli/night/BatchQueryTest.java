@@ -2,19 +2,23 @@ package hypercube.cli.night;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import hypercube.store.error.CodedException;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which links a night follows. Its folder and ann's are links themselves, and bob's is not. */
+/** Which files a night reads, and which links it follows. Its folder and ann's are links themselves, and bob's is not. */
 class BatchQueryTest {
     @TempDir
     Path root;
@@ -59,6 +63,28 @@ class BatchQueryTest {
         Files.move(root.resolve("real/bob/deep"), root.resolve("moved"));
         link("real/bob/deep", "secrets");
         assertEquals("refused", textOf(batch.get(1)));
+    }
+
+    @Test
+    void aHugeFileFailsAlone() throws IOException {
+        try (var huge = new RandomAccessFile(root.resolve("home/ann/huge.sql").toFile(), "rw")) {
+            huge.setLength(3L << 30);
+        }
+        assertEquals(List.of("refused", "SELECT 'ann'", "SELECT 'bob'"), texts());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"---------", "r--------"})
+    void aFolderThatCannotBeReadFailsAlone(String permissions) throws IOException {
+        write("home/ann/closed/deep/own.sql", "SELECT 'closed'");
+        Path closed = root.resolve("home/ann/closed");
+        Files.setPosixFilePermissions(closed, PosixFilePermissions.fromString(permissions));
+        try {
+            assumeFalse(Files.exists(closed.resolve("deep")), "This user can read every folder.");
+            assertEquals(List.of("refused", "SELECT 'ann'", "SELECT 'bob'"), texts());
+        } finally {
+            Files.setPosixFilePermissions(closed, PosixFilePermissions.fromString("rwx------"));
+        }
     }
 
     private List<String> texts() throws IOException {
