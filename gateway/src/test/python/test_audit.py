@@ -4,6 +4,7 @@ import contextlib
 
 import pytest
 from conftest import ADMIN_TOKEN
+from known_issue import known_issue
 
 
 def marked(mark):
@@ -42,6 +43,14 @@ def test_a_long_request_is_cut(gateway, ann):
     received = [line["text"] for line in gateway.audit()[before:] if line["status"] == "received"]
     texts = [text for text in received if "long long" in text]
     assert texts and all(len(text) <= 1 << 16 and text.endswith("...") for text in texts)
+
+
+@known_issue("padded-request", fails_with="is not in the log")
+def test_padding_hides_no_definition(gateway, ann):
+    ann.sql(f"CREATE TEMPORARY VIEW padded AS /* {'.' * (1 << 16)} */ " + marked("behind the padding"))
+    ann.sql("FROM padded").collect()
+    logged = any("behind the padding" in line.get("text", "") for line in gateway.audit())
+    assert logged, "the view's query is not in the log"
 
 
 def test_no_token_is_logged(gateway, ann, add_user):

@@ -123,7 +123,7 @@ object RingsFunction {
     case _ => false
   }
 
-  /** Spark reads text that is added to a time as an interval. */
+  /** Spark reads text that is added to a number or a date as a number. */
   private def isSpan(dataType: DataType): Boolean = dataType match {
     case _: DayTimeIntervalType | _: YearMonthIntervalType | CalendarIntervalType => true
     case _: NumericType | _: StringType => true
