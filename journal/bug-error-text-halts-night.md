@@ -8,4 +8,6 @@
 
 **Test.** `ProceduresTest.noTextOfAQueryOrOfItsDataDecidesACode`, `CodedExceptionTest`, `CodedFailureTest.aFailureThatArrivesAsTextIsKnownByItsStart`, and `RemoteCommandsTest.aNightsBadQueriesFailAloneWhateverTheirErrorsSay` and `aQueryThatHasGoneBadFailsAloneAfterAFailover`.
 
+**A second reader** found that the report and the audit log now gave `GATEWAY_UNAVAILABLE` for a plain query that was interrupted, since the gateway saw only the gRPC status that Spark had sent. `ConnectExecution` takes the failure out of that status. `test_an_interrupt_ends_a_plain_query` showed it.
+
 **Cost.** A failure that is wrapped by quoting its message, without its cause, now has the code `FAILED`.

@@ -4,16 +4,22 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.commons.lang3.ThreadUtils;
 import org.apache.spark.SparkContext;
+import org.apache.spark.SparkException;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
 import org.apache.spark.sql.connect.service.ExecuteHolder;
 import org.apache.spark.sql.connect.service.ExecuteKey;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
+import org.sparkproject.connect.google_protos.rpc.ErrorInfo;
+import org.sparkproject.connect.google_protos.rpc.Status;
+import org.sparkproject.connect.grpc.protobuf.StatusProto;
+import org.sparkproject.connect.protobuf.InvalidProtocolBufferException;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.jdk.javaapi.OptionConverters;
 
@@ -82,6 +88,20 @@ public final class ConnectExecution {
     /** Returns the error that the client was sent, if any. */
     public Optional<Throwable> awaitEnd() {
         Uninterruptibles.joinUninterruptibly(thread);
-        return OptionConverters.toJava(holder.responseObserver().getError());
+        return OptionConverters.toJava(holder.responseObserver().getError()).map(ConnectExecution::unwrapped);
+    }
+
+    /** Spark sends a failure as its class's name and its message, within a status that would pass for a broken connection. */
+    private static Throwable unwrapped(Throwable sent) {
+        Status status = StatusProto.fromThrowable(sent);
+        if (status == null || status.getDetailsCount() == 0) {
+            return Objects.requireNonNullElse(sent.getCause(), sent);
+        }
+        try {
+            return new SparkException(
+                    status.getDetails(0).unpack(ErrorInfo.class).getReason() + ": " + status.getMessage());
+        } catch (InvalidProtocolBufferException otherDetails) {
+            return new SparkException(status.getMessage());
+        }
     }
 }
