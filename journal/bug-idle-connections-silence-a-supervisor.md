@@ -9,6 +9,9 @@ for every unfinished request, and no time limit.
 **Fix.** Both use `SmallHttpServer`, on Netty. A request gets a thread only once it has arrived in full. One that has not arrived in time is
 dropped, and beyond 2,048 connections the oldest makes room.
 
+A second reader then ended a supervisor with an `OutOfMemoryError`, by 2,000 unfinished requests of 3,900 empty headers each. So a connection
+that sends more than 4,096 bytes or 50 lines is dropped (`aRequestThatWouldFillTheHeapIsDroppedAtOnce`).
+
 **Test.** `SmallHttpServerTest` holds more unfinished requests than that. `test_unfinished_requests_do_not_silence_a_supervisor`, in
 `cluster_test.py`, holds 100 on each real supervisor.
 

@@ -6,11 +6,13 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.DefaultFileRegion;
@@ -48,6 +50,8 @@ import java.util.function.UnaryOperator;
  */
 public final class SmallHttpServer implements AutoCloseable {
     static final int MOST_CONNECTIONS = 2048;
+    static final int MOST_BYTES = 4096;
+    private static final int MOST_LINES = 50;
     private static final int BACKLOG = 4096;
     private static final int THREADS = 64;
     private static final Duration LONGEST_ANSWER = Duration.ofMinutes(10);
@@ -128,7 +132,11 @@ public final class SmallHttpServer implements AutoCloseable {
         connection.closeFuture().addListener(closed -> connections.remove(connection));
         connection
                 .pipeline()
-                .addLast(new HttpServerCodec(), new HttpObjectAggregator(0, true), new Exchange(connection));
+                .addLast(
+                        new SizeLimit(),
+                        new HttpServerCodec(),
+                        new HttpObjectAggregator(0, true),
+                        new Exchange(connection));
     }
 
     private static Future<?> closeAfter(Channel connection, Duration limit) {
@@ -136,6 +144,30 @@ public final class SmallHttpServer implements AutoCloseable {
                 connection.eventLoop().schedule(() -> connection.close(), limit.toMillis(), TimeUnit.MILLISECONDS);
         connection.closeFuture().addListener(closed -> deadline.cancel(false));
         return deadline;
+    }
+
+    /**
+     * Drops a connection that sends more than any honest request has. Lines count too, since a header of three bytes
+     * takes a hundred once it is decoded, and all connections together must fit in a supervisor's heap.
+     */
+    private static final class SizeLimit extends ChannelInboundHandlerAdapter {
+        private int bytes;
+        private int lines;
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            var arrived = (ByteBuf) message;
+            bytes += arrived.readableBytes();
+            for (int i = arrived.readerIndex(); i < arrived.writerIndex(); i++) {
+                lines += arrived.getByte(i) == '\n' ? 1 : 0;
+            }
+            if (bytes > MOST_BYTES || lines > MOST_LINES) {
+                arrived.release();
+                context.close();
+            } else {
+                context.fireChannelRead(arrived);
+            }
+        }
     }
 
     /** The one request of a connection, and its answer. */

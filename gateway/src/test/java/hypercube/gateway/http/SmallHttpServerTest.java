@@ -9,14 +9,19 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class SmallHttpServerTest {
     private static final Duration FOR_EVER = Duration.ofMinutes(10);
@@ -49,6 +54,25 @@ class SmallHttpServerTest {
     void anUnfinishedRequestIsGivenUp() throws IOException {
         start(Duration.ofMillis(50), SmallHttpServerTest::echo);
         assertEquals("", read(send("")));
+    }
+
+    /** Each would otherwise be held, at up to a hundred times its size, for as long as the caller may take. */
+    @ParameterizedTest
+    @MethodSource
+    void aRequestThatWouldFillTheHeapIsDroppedAtOnce(String request) throws IOException {
+        start(FOR_EVER, SmallHttpServerTest::echo);
+        try {
+            read(send(request));
+        } catch (SocketException reset) {
+            // It was dropped with bytes unread. A time-out is no such exception.
+        }
+    }
+
+    static Stream<Named<String>> aRequestThatWouldFillTheHeapIsDroppedAtOnce() {
+        return Stream.of(
+                Named.of("tiny headers", "GET / HTTP/1.1\r\n" + "a:\r\n".repeat(400)),
+                Named.of("a long header", "GET / HTTP/1.1\r\na: " + "b".repeat(SmallHttpServer.MOST_BYTES)),
+                Named.of("refusals to send", "POST / HTTP/1.1\r\nContent-Length: 1\r\n\r\nx".repeat(40)));
     }
 
     @Test
