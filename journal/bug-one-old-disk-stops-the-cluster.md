@@ -17,6 +17,10 @@ may both lack a segment, or have a torn copy of it.
 - It replaces a damaged segment by an intact copy from another coordinator's supervisor. While no NameNode leads, it fills gaps in the
   same way. It never touches the end of the log.
 
+A second reader found two flaws. A segment that could not be read at all raised an error at every look, and now counts as damaged. And a torn
+segment that the others had purged kept all three journals `joining`, since the syncer spread it. Damage before a gap in the log now counts
+only once the gap is filled.
+
 **Test.** `JournalRepairTest`, on segments that HDFS's own classes write. In `cluster_test.py`,
 `test_journals_start_although_only_the_one_that_waits_can_serve_a_segment` starts a real cluster from all three states at once.
 By hand, each coordinator in turn returned with an old and with an empty disk after another had missed a load, once at a cold start and

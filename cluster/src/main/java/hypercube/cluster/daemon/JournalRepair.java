@@ -32,8 +32,16 @@ final class JournalRepair {
         this.disk = disk;
     }
 
-    /** A journal that lags does not sync what it writes, so a power loss can tear its finished segments. */
+    /**
+     * A journal that lags does not sync what it writes, so a power loss can tear its finished segments. Those before a
+     * gap in the log do not count yet: an old disk may bring back one of which the others have purged their copies.
+     */
     List<LogSegment> damaged() throws IOException {
+        long since = disk.replica().map(ReplicaPosition::unbrokenSince).orElse(0L);
+        return allDamaged().stream().filter(segment -> segment.first() >= since).toList();
+    }
+
+    private List<LogSegment> allDamaged() throws IOException {
         var finished = disk.finishedSegments();
         intact.retainAll(new HashSet<>(finished));
         var damaged = new ArrayList<LogSegment>();
@@ -79,7 +87,7 @@ final class JournalRepair {
     void copyFrom(Source source) throws IOException {
         long newest = disk.replica().map(ReplicaPosition::segment).orElse(0L);
         var own = disk.finishedSegments();
-        var damaged = damaged();
+        var damaged = allDamaged();
         for (var segment : source.segments()) {
             boolean missing = !intact.contains(segment)
                     && segment.last() < newest
@@ -96,9 +104,15 @@ final class JournalRepair {
         }
     }
 
-    private boolean isIntact(LogSegment segment) throws IOException {
-        if (!intact.contains(segment) && SegmentChecksums.hold(disk.file(segment), segment)) {
-            intact.add(segment);
+    private boolean isIntact(LogSegment segment) throws NoSuchFileException {
+        try {
+            if (!intact.contains(segment) && SegmentChecksums.hold(disk.file(segment), segment)) {
+                intact.add(segment);
+            }
+        } catch (NoSuchFileException purged) {
+            throw purged;
+        } catch (IOException badSector) {
+            return false;
         }
         return intact.contains(segment);
     }

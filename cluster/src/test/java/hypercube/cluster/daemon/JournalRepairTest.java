@@ -105,6 +105,28 @@ class JournalRepairTest {
     }
 
     @Test
+    void aSegmentThatCannotBeReadIsReplacedToo() throws IOException {
+        Files.createSymbolicLink(disk.file(FIRST), other.folder()); // Each read fails, as on a bad sector.
+        write(disk.openFile(1), 1, 2);
+        repair.setStaleAside();
+        assertEquals(List.of(1L), disk.openSegments());
+        assertEquals(List.of(FIRST), repair.damaged());
+
+        finish(other, FIRST);
+        repair.copyFrom(new LocalSource(other));
+        assertEquals(List.of(), repair.damaged());
+    }
+
+    @Test
+    void aTornSegmentBeforeAGapCountsOnlyOnceTheGapIsFilled() throws IOException {
+        write(disk.file(FIRST), 1, 3);
+        finish(disk, THIRD);
+        assertEquals(List.of(), repair.damaged());
+        finish(disk, SECOND);
+        assertEquals(List.of(FIRST), repair.damaged());
+    }
+
+    @Test
     void gapsAreFilledButTheEndOfTheLogIsLeftAlone() throws IOException {
         write(disk.openFile(5), 5, 5);
         write(disk.openFile(10), 10, 10);
