@@ -15,6 +15,11 @@ this to a firewall.
 A list of the cluster's hosts was weighed and not built. It admits every local user. HDFS resolves it once, so it would shut out a
 machine whose name did not resolve at that moment, and every DataNode would need a restart for each new machine.
 
+A second reader found that block tokens made HDFS depend on clocks: with the NameNodes' a day behind, nothing could be read or loaded.
+So they now last a century (`aBlockTokenIsGoodWhateverTheClocksSay`). Whoever could overhear one would overhear the passwords too. The
+journal holds the name that opens the DataNodes' control ports, and other users of a machine could read parts of it, so a node's folder is
+now private.
+
 The passwords travel in the clear. That takes Kerberos to mend, and is the known issue `hdfs-password-in-the-clear`.
 
 **Test.** `Strangers` in `cluster_test.py` calls nine protocols, asks the three web ports for six pages each, and reads a block, all

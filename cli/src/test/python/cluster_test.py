@@ -233,6 +233,10 @@ class Strangers(unittest.TestCase):
         meta = next(self.cluster.disk("m1").glob("datanode/current/BP-*/current/finalized/**/blk_*.meta"))
         self.assertEqual(hdfs_stranger.BAD_TOKEN, hdfs_stranger.read_block((self.network + "1", 9866), meta))
 
+    def test_no_other_user_of_a_machine_reads_its_journal_or_its_logs(self):
+        for machine in ("m1", "m2", "m3"):
+            self.assertEqual(0, self.cluster.disk(machine).stat().st_mode & 0o077, machine)
+
     def test_the_secret_is_all_that_a_new_machine_or_a_replacement_needs(self):
         """m4 gets only a DataNode, because a worker would wait until the masters' machines had been restarted."""
         self.cluster.kill("m2")

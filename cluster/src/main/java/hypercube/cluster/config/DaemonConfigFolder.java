@@ -37,7 +37,12 @@ public record DaemonConfigFolder(NodeContext context, DaemonRole role) {
     public void write() throws IOException {
         FileUtils.deleteDirectory(path().toFile());
         Files.createDirectories(path());
-        Files.setPosixFilePermissions(path(), PosixFilePermissions.fromString("rwx------"));
+        var ownerOnly = PosixFilePermissions.fromString("rwx------");
+        Files.setPosixFilePermissions(path(), ownerOnly);
+        if (context.spec().secrets().isPresent()) {
+            // The journal and the logs may hold the names that are HDFS's passwords.
+            Files.setPosixFilePermissions(context.folders().root(), ownerOnly);
+        }
         Files.createDirectories(context.folders().scratch().resolve("tmp"));
         Files.writeString(options(), new JvmCommand(context, role).optionsFile());
         switch (role) {

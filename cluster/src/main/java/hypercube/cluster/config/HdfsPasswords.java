@@ -1,6 +1,7 @@
 package hypercube.cluster.config;
 
 import hypercube.cluster.spec.SecretsFolder;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -14,6 +15,9 @@ import java.util.Map;
 public record HdfsPasswords(SecretsFolder secrets) {
     /** The JDK adds this header to every request, and it is the only one that HDFS's daemons can be made to send. */
     static final String WEB_HEADER = "User-Agent";
+
+    /** A NameNode dates a block token by its own clock and a DataNode judges it by another, so none may expire. */
+    private static final Duration TOKEN_LIFETIME = Duration.ofDays(100 * 365);
 
     /** What a request to a daemon's web port must have. */
     public Map<String, String> webHeaders() {
@@ -42,6 +46,7 @@ public record HdfsPasswords(SecretsFolder secrets) {
                 // A reader of an unclosed file asks a DataNode for its length, in the name that its block token has.
                 .set("security.client.datanode.protocol.acl", user + "," + owner())
                 .set("dfs.block.access.token.enable", true)
+                .set("dfs.block.access.token.lifetime", TOKEN_LIFETIME.toMinutes())
                 // These classes are given by name, since only HDFS's own daemons can load them.
                 .set("hadoop.http.filter.initializers", "hypercube.cluster.config.HdfsWebGuard")
                 .set("dfs.datanode.httpserver.filter.handlers", "hypercube.cluster.config.HdfsWebGuard$OnDataNode")

@@ -14,9 +14,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSConfigKeys;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +37,16 @@ class HdfsPasswordsTest {
             boolean secret = (setting.getKey() + setting.getValue()).matches(".*[0-9a-f]{64}.*");
             assertTrue(!secret || setting.getKey().endsWith(".password"), setting.getKey());
         }
+    }
+
+    /** A NameNode dates a token by its own clock, and a DataNode judges it by another. */
+    @Test
+    void aBlockTokenIsGoodWhateverTheClocksSay() throws IOException {
+        var settings = HdfsSettings.of(context(8020), DaemonRole.NAMENODE).addTo(new Configuration(false));
+        var lifetime = Duration.ofMinutes(settings.getLong(
+                DFSConfigKeys.DFS_BLOCK_ACCESS_TOKEN_LIFETIME_KEY,
+                DFSConfigKeys.DFS_BLOCK_ACCESS_TOKEN_LIFETIME_DEFAULT));
+        assertTrue(Instant.EPOCH.plus(lifetime).isAfter(Instant.now()), "a clock that was reset stops all reads");
     }
 
     @Test
