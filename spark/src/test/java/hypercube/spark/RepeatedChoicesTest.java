@@ -88,6 +88,18 @@ class RepeatedChoicesTest {
     }
 
     @Test
+    void aJoinThatIsLeftToSparkAfterAnErrorMayCompareWithASharedChoice() {
+        spark.conf().set("spark.hypercube.workers", 8);
+        var sql = """
+                WITH late AS (
+                  SELECT b.id FROM range(40) a JOIN range(40) k ON k.id = a.id * 2 - 1
+                  JOIN range(40) b ON b.id = 20 %% a.id AND a.id + b.id > (SELECT day FROM %s ORDER BY day LIMIT 1))
+                SELECT count(*) FROM late WHERE id = (SELECT max(id) FROM late)""".formatted(PAIRS);
+        var outcome = Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        assertFalse(outcome.fallbacks().isEmpty());
+    }
+
+    @Test
     void theJoinIsLeftToSparkIfAGroupThatNoReaderWantsMightRaiseAnError() {
         var sql = """
                 WITH g AS (SELECT day, sum(amount / day) AS ratio, count(*) AS n FROM %s GROUP BY day)

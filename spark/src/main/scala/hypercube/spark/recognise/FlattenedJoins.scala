@@ -2,6 +2,7 @@ package hypercube.spark.recognise
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types.DateType
 
 /**
@@ -80,11 +81,12 @@ object FlattenedJoins extends PredicateHelper {
 
   /**
    * The same joins, with every column of their inputs in the output. A condition that might decide otherwise a second
-   * time is left out, since it is among those that are tested afterwards.
+   * time, or that reads a WITH outside the joins, is left out, since it is among those that are tested afterwards.
    */
   def withEveryColumn(plan: LogicalPlan): LogicalPlan = {
+    def canRunAgain(test: LogicalPlan) = Repeatability.isRepeatable(test) && PlanInternals.isSelfContained(test)
     def repeatable(condition: Expression) =
-      conjuncts(condition).filter(part => Repeatability.isRepeatable(Filter(part, OneRowRelation()))).reduceOption(And)
+      conjuncts(condition).filter(part => canRunAgain(Filter(part, OneRowRelation()))).reduceOption(And)
     if (!startAt(plan)) plan
     else
       plan.mapChildren(withEveryColumn) match {
