@@ -4,8 +4,8 @@
 
 **Cause.** The client doubted a load only if it recognised gRPC's words for a lost gateway.
 
-**Fix.** The rule is turned round. `LoadRequest` doubts every attempt whose failure is not the coded answer of its own gateway, leaves that gateway, and repeats the load with its key. A gateway that has saved a load answers with its version even if tidying up fails afterwards.
+**Fix.** The rule is turned round. `LoadRequest` doubts every attempt whose failure is not the coded answer of its own gateway, leaves that gateway, and repeats the load with its key. A gateway that has saved a load answers with its version even if tidying up fails afterwards. A second reader found that the store itself let an unchecked failure of its tidying up escape, after the version was published; it now only logs it.
 
-**Test.** `RemoteCommandsTest.aLoadWhoseReplyIsDamagedIsRepeatedWithItsKey`. `onlyItsOwnGatewayCanSayThatALoadFailed` guards the other side of the rule. No test makes the tidying up fail.
+**Test.** `RemoteCommandsTest.aLoadWhoseReplyIsDamagedIsRepeatedWithItsKey`. `onlyItsOwnGatewayCanSayThatALoadFailed` guards the other side of the rule. `SavedLoadTest` and `FailingDiskTest.anUncheckedFailureToTidyUpLeavesALoadAcknowledged` make the tidying up fail.
 
 **Cost.** None.

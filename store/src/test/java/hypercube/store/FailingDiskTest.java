@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,6 +64,25 @@ class FailingDiskTest {
                 calls.matches("(?s).*metadata.json[^\n]*\nsync\\[data/[^\n]*\nwrite\\[drafts/[^\n]*\n"
                         + "renameIfAbsent[^\n]*versions/2]\nsync\\[versions].*"),
                 calls);
+    }
+
+    /** Java reports a failure in the middle of a listing in this way. */
+    @Test
+    void anUncheckedFailureToTidyUpLeavesALoadAcknowledged() {
+        Fixture it = Fixture.in(folder);
+        Path row = it.parquet("SELECT 1 AS x");
+        it.replace("t=" + row);
+        Interrupted failsOncePublished = (call, proceed) -> {
+            if (call.startsWith("delete") && it.disk().exists("versions/2")) {
+                throw new UncheckedIOException(new IOException("no answer to " + call));
+            }
+            return proceed.call();
+        };
+        var store = new Store(Interrupted.disk(it.disk(), failsOncePublished), TERM);
+        assertEquals(
+                2,
+                store.load(it.spark(), request(LoadSpec.Mode.APPEND, "key", "t=" + row))
+                        .number());
     }
 
     @Test

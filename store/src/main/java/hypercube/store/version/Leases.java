@@ -75,7 +75,7 @@ public final class Leases {
             renewal.cancel(false);
             try {
                 disk.delete(file);
-            } catch (IOException failure) {
+            } catch (IOException | RuntimeException failure) {
                 LOG.warn("Cannot delete the lease {}; it will lapse", disk.path(file), failure);
             }
         }

@@ -129,7 +129,7 @@ public final class LoadTransaction implements AutoCloseable {
                 disk.delete(folder());
             }
             disk.delete(DRAFTS + "/" + id);
-        } catch (IOException failure) {
+        } catch (IOException | RuntimeException failure) {
             LOG.warn("Cannot tidy up after the load {}", id, failure);
         }
     }
