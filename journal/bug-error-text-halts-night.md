@@ -4,7 +4,7 @@
 
 **Cause.** `CodedException` and `CodedFailure` searched whole messages for our codes and for gRPC's, Spark's and HDFS's words. An executor searched its tasks' failures for a full disk in the same way. Spark answers an `Error` with the status of a broken connection. A failed hint failed the new session.
 
-**Fix.** Nothing is searched for. A failure is known by its class, or by the start of its headline, which is its class's name and its thrower's own words once Spark's fixed prefixes are removed. A procedure gives every `Throwable` a code. A hint fails the session only if the gateway is lost.
+**Fix.** Nothing is searched for. A failure is known by its class, or by the start of its headline, which is its class's name and its thrower's own words once Spark's fixed prefixes are removed. A procedure gives every `Throwable` a code. A hint fails the session only if the gateway is lost. A second reader found real faults that were left with `FAILED`, and they have their codes now: too few DataNodes for a path with a space, a NameNode that dies under a call or is still starting, a stage that Spark cannot roll back after a loss, and a full disk that another failure has suppressed.
 
 **Test.** `ProceduresTest.noTextOfAQueryOrOfItsDataDecidesACode`, `CodedExceptionTest`, `CodedFailureTest.aFailureThatArrivesAsTextIsKnownByItsStart`, and `RemoteCommandsTest.aNightsBadQueriesFailAloneWhateverTheirErrorsSay` and `aQueryThatHasGoneBadFailsAloneAfterAFailover`.
 

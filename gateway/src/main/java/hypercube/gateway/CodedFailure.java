@@ -24,7 +24,7 @@ public record CodedFailure(ErrorCode code, String message) {
 
     /** What Spark puts before a failure that it passes on as text, from a task to a driver or from there to a client. */
     private static final Pattern RELAY = Pattern.compile("^(org\\.apache\\.spark\\.Spark(SQL)?Exception: "
-            + "|Job aborted due to stage failure: |Exiting due to error from cluster scheduler: "
+            + "|Job aborted due to stage failure: |rollback failed due to: |Exiting due to error from cluster scheduler: "
             + "|Task \\d+ in stage \\S+ failed \\d+ times, most recent failure: "
             + "|Lost task \\S+ in stage \\S+ \\(TID \\d+\\) \\(\\S+ executor \\S+\\): )+");
 
@@ -36,11 +36,13 @@ public record CodedFailure(ErrorCode code, String message) {
             + "|\\[SPARK_JOB_CANCELLED] Job \\d+ cancelled )"
             + Stream.of(ErrorCode.values()).map(Enum::name).collect(Collectors.joining("|", "\\[(", ")] (.*)")));
 
-    private static final Pattern STORAGE =
-            Pattern.compile("\\S+\\.(BlockMissing|SafeMode|Standby|NotReplicatedYet)Exception\\b"
-                    + "|\\S+IOException\\)?: (Could not obtain block|File \\S+ could only be .* minReplication nodes"
-                    + "|All datanodes .* are bad|Failed to replace a bad datanode)"
-                    + "|(java|org\\.apache\\.hadoop)\\.(io|net)\\.\\w+: Call From \\S+ to \\S+ failed on");
+    private static final Pattern STORAGE = Pattern.compile(
+            "\\S+\\.(BlockMissing|SafeMode|Standby|NotReplicatedYet|Retriable)Exception\\b"
+                    + "|\\S+IOException\\)?: (Could not obtain block|File /.* could only be .* minReplication nodes"
+                    + "|All datanodes .* are bad|Failed to replace a bad datanode"
+                    + "|DestHost:destPort .* Failed on local exception: \\S+ (Broken pipe|Connection reset))"
+                    + "|java\\.io\\.EOFException: End of File Exception between local host"
+                    + "|(java|org\\.apache\\.hadoop)\\.(io|net)\\.\\w+: (Call From|No Route to Host from) +\\S+ to \\S+ failed on");
     private static final Pattern BAD_SETTING =
             Pattern.compile("\\S+IllegalArgumentException: (spark\\.hypercube\\.\\w+ must be |\\[INVALID_CONF_VALUE)");
     private static final Pattern LOST_GATEWAY =
@@ -48,7 +50,8 @@ public record CodedFailure(ErrorCode code, String message) {
                     + "|\\[RETRIES_EXCEEDED]|\\[INVALID_HANDLE\\.");
     private static final Pattern CANCELLED = Pattern.compile("\\[(OPERATION_CANCELED|SPARK_JOB_CANCELLED)]");
     private static final Pattern LOST_WORKERS = Pattern.compile("ExecutorLostFailure|\\S*FetchFailed"
-            + "|\\w+Stage \\d+ \\(.*\\) has failed the maximum allowable number|Master removed our application");
+            + "|\\w+Stage \\d+ \\(.*\\) has failed the maximum allowable number|Master removed our application"
+            + "|A shuffle map stage with indeterminate output was failed");
 
     /** Java tells ENOSPC from other failures to write only by the system's own words, with which the message ends. */
     private static final Pattern FULL_DISK = Pattern.compile(
@@ -76,7 +79,8 @@ public record CodedFailure(ErrorCode code, String message) {
                 .or(() -> causes.stream()
                         .flatMap(cause -> recognise(cause).stream())
                         .findFirst())
-                .orElseGet(() -> new CodedFailure(ErrorCode.FAILED, firstLine(thrown)));
+                .orElseGet(() ->
+                        isFullDisk(thrown) ? fullDisk(thrown) : new CodedFailure(ErrorCode.FAILED, firstLine(thrown)));
     }
 
     /** The code that our own code gave to this very failure, here or at a gateway. Its causes do not count. */
@@ -133,7 +137,7 @@ public record CodedFailure(ErrorCode code, String message) {
             return found(ErrorCode.CANCELLED, "The query was cancelled.");
         }
         if (begins(cause, FULL_DISK)) {
-            return found(ErrorCode.DISK_FULL, "A disk is full: " + firstLine(cause));
+            return Optional.of(fullDisk(cause));
         }
         if (begins(cause, STORAGE)) {
             return found(ErrorCode.STORAGE_UNAVAILABLE, "Too few storage nodes answer: " + firstLine(cause));
@@ -160,6 +164,10 @@ public record CodedFailure(ErrorCode code, String message) {
     /** A failure as it was first described: its class's name and its message, or else Spark's own words. */
     private static String headline(Throwable failure) {
         return RELAY.matcher(failure.toString()).replaceFirst("");
+    }
+
+    private static CodedFailure fullDisk(Throwable failure) {
+        return new CodedFailure(ErrorCode.DISK_FULL, "A disk is full: " + firstLine(failure));
     }
 
     private static CodedFailure untrusted(Throwable certificate) {

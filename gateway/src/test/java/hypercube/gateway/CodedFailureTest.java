@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.store.error.ErrorCode;
 import java.io.Externalizable;
+import java.io.IOException;
 import java.io.ObjectInput;
 import java.io.ObjectOutput;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class CodedFailureTest {
@@ -106,6 +108,11 @@ class CodedFailureTest {
             STORAGE_UNAVAILABLE | org.apache.hadoop.hdfs.BlockMissingException: Could not obtain block: 1
             STORAGE_UNAVAILABLE | org.apache.hadoop.ipc.RemoteException(org.apache.hadoop.ipc.StandbyException): No.
             STORAGE_UNAVAILABLE | java.net.ConnectException: Call From a/10.0.0.1 to b:8020 failed on connection
+            STORAGE_UNAVAILABLE | org.apache.hadoop.ipc.RemoteException(java.io.IOException): File /results/weekly rings/a could only be written to 0 of the 1 minReplication nodes.
+            STORAGE_UNAVAILABLE | org.apache.hadoop.ipc.RemoteException(org.apache.hadoop.ipc.RetriableException): NameNode still not started
+            STORAGE_UNAVAILABLE | java.io.EOFException: End of File Exception between local host is: "a/10.0.0.1"; destination host is: "b":8020;
+            STORAGE_UNAVAILABLE | java.io.IOException: DestHost:destPort b:8020 , LocalHost:localPort a/10.0.0.1:0. Failed on local exception: java.io.IOException: Broken pipe
+            STORAGE_UNAVAILABLE | java.net.NoRouteToHostException: No Route to Host from  a/10.0.0.1 to b:8020 failed on socket timeout exception
             FAILED | java.io.FileNotFoundException: File does not exist: /a (No space left on device)
             FAILED | java.lang.RuntimeException: [BAD_CREDENTIALS] UNAVAILABLE: No space left on device
             """)
@@ -115,6 +122,27 @@ class CodedFailureTest {
                 + "\n\tat a.B");
         assertEquals(code, CodedFailure.of(aborted).code());
         assertEquals(code == ErrorCode.DISK_FULL, CodedFailure.isFullDisk(aborted));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ResultStage 2 (run x) has failed the maximum allowable number of times: 4.",
+                "rollback failed due to: ShuffleMapStage 2 (run x) has failed the maximum allowable number of times: 4.",
+                "A shuffle map stage with indeterminate output was failed and retried. However, Spark cannot rollback"
+            })
+    void aStageThatSparkGivesUpAfterALossHasLostItsWorkers(String reason) {
+        var aborted = new SparkException("Job aborted due to stage failure: " + reason);
+        assertEquals(ErrorCode.WORKERS_LOST, CodedFailure.of(aborted).code());
+    }
+
+    @Test
+    void aFullDiskCountsEvenIfAnotherFailureHasSuppressedIt() {
+        var closed = new IOException("Stream closed");
+        closed.addSuppressed(new IOException("No space left on device"));
+        assertEquals(
+                ErrorCode.DISK_FULL,
+                CodedFailure.of(new SparkException("Job aborted", closed)).code());
     }
 
     private static void assertLost(Executable query) {
