@@ -4,8 +4,8 @@
 
 **Cause.** All attempts had one id, which names the files that a gateway keeps for the client. The client looked for a published result only before an attempt, and not after it.
 
-**Fix.** Each attempt has an id of its own. After a failure that does not rule a result out, the client reads the folder's report, and adopts it if it has any of the command's ids. Nights and uploads already had a new name for each attempt.
+**Fix.** Each attempt has an id of its own. After a failure that does not rule a result out, the client reads the folder's report, and adopts it if it has any of the command's ids. Nights and uploads already had a new name for each attempt. A night also looks at the folder after a run that ends with `FAILED`, as one with a damaged reply does, so that its last run is not reported as failed beside its result.
 
-**Test.** `RemoteCommandsTest.eachAttemptAtAQueryIsARunOfItsOwn` and `whatAnAbandonedAttemptPublishesIsTheResult`.
+**Test.** `RemoteCommandsTest.eachAttemptAtAQueryIsARunOfItsOwn`, `whatAnAbandonedAttemptPublishesIsTheResult` and `aNightAdoptsAtOnceWhatARunPublishedWithADamagedReply`.
 
 **Cost.** The files of an abandoned attempt stay on the cluster until they are swept, a day later.

@@ -72,13 +72,13 @@ class AwkwardNightsTest {
     }
 
     @Test
-    @KnownIssue(name = "results-nest", failsWith = "was published inside")
     void aResultIsNotPublishedInsideAnEarlierOne() throws Exception {
         terminal.write("batch/ring.sql", "SELECT 1 AS x");
         terminal.json("night", "batch", "--out", "out");
         terminal.write("batch/ring/wider.sql", "SELECT 2 AS x");
 
-        terminal.run("night", "batch", "--out", "out");
+        var resumed = terminal.run("night", "batch", "--out", "out", "--json").with(1);
         assertFalse(terminal.has("out/ring/wider"), "A result was published inside another");
+        assertEquals(1, resumed.json().get("complete").asInt(), "The earlier result is still the night's");
     }
 }

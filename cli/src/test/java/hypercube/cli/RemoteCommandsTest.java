@@ -99,6 +99,17 @@ class RemoteCommandsTest {
         assertEquals(2, run("query", "SELECT 1", "--out", out.toUri()));
     }
 
+    /** Were the folder looked at only by the next run, the last run's result would be reported as a failure. */
+    @Test
+    void aNightAdoptsAtOnceWhatARunPublishedWithADamagedReply() throws Exception {
+        write("batch/q.sql", "SELECT 1");
+        var out = folder.resolve("out").toUri();
+        try (var link = link().before(RUN, FaultyLink.HeldRequest::damageTheReply)) {
+            assertEquals(0, through(link, "night", folder.resolve("batch"), "--out", out));
+        }
+        assertEquals(1, read("out/night.json").at("/queries/0/attempts").asInt());
+    }
+
     @Test
     void aResumedNightSweepsOnlyItsOwnDrafts() throws Exception {
         write("batch/q.sql", "SELECT 1");

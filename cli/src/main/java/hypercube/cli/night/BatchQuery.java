@@ -13,6 +13,9 @@ import java.util.List;
  * @param name its file's path within the batch, without ".sql", which is also its result's path within OUT
  */
 public record BatchQuery(String name, Path file, BatchFolder folder) {
+    /** What Java puts in place of a byte of a file's name that it cannot decode. */
+    private static final String UNDECODED = "\uFFFD";
+
     /** Every .sql file below the folder, by name. */
     public static List<BatchQuery> allIn(Path batch) throws IOException {
         if (!Files.isDirectory(batch)) {
@@ -20,7 +23,7 @@ public record BatchQuery(String name, Path file, BatchFolder folder) {
         }
         var folder = BatchFolder.at(batch);
         var all = folder.queryFiles().stream()
-                .map(file -> new BatchQuery(nameOf(batch.relativize(file), Files.isDirectory(file)), file, folder))
+                .map(file -> new BatchQuery(nameOf(file, batch), file, folder))
                 .toList();
         if (all.isEmpty()) {
             throw new CodedException(ErrorCode.FILE_NOT_FOUND, "There is no .sql file below " + batch + ".");
@@ -28,9 +31,13 @@ public record BatchQuery(String name, Path file, BatchFolder folder) {
         return all;
     }
 
-    /** A folder that is not entered is a query that fails, under a name that no file's query has. */
-    private static String nameOf(Path file, boolean isFolder) {
-        return isFolder ? file + "/" : file.toString().replaceFirst("\\.sql$", "");
+    /** A folder that is not entered, or a path that is not text, is a query that fails, under a name that no other has. */
+    private static String nameOf(Path file, Path batch) {
+        String path = batch.relativize(file).toString();
+        if (path.contains(UNDECODED)) {
+            return batch.toUri().relativize(file.toUri()).getRawPath() + "/";
+        }
+        return Files.isDirectory(file) ? path + "/" : path.replaceFirst("\\.sql$", "");
     }
 
     /** The first-level folder. Files outside any folder count as one analyst's. */
@@ -40,6 +47,12 @@ public record BatchQuery(String name, Path file, BatchFolder folder) {
 
     /** Reads the file, as it is now. */
     PendingQuery read() {
+        if (folder.path().relativize(file).toString().contains(UNDECODED) || name.matches("(?s)(.*/)?\\.\\.?")) {
+            throw new CodedException(
+                    ErrorCode.BAD_OPTION,
+                    "No result can be named after %s, since its path is not UTF-8, or its name is only dots. Rename it."
+                            .formatted(file));
+        }
         return new PendingQuery(name, analyst(), folder.read(file));
     }
 }

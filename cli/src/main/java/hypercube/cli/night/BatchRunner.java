@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -188,24 +187,12 @@ public final class BatchRunner {
     }
 
     private List<PendingQuery> check(RetryingQueryRunner runner) {
-        var names = new TreeSet<String>();
-        batch.forEach(query -> names.add(query.name()));
+        var places = new ResultPlaces(batch, out, gateways);
         var tasks = new ConcurrentLinkedQueue<PendingQuery>();
         var checked = new AtomicInteger();
         BackgroundThreads.forEach(batch, checksAtOnce(), query -> {
             int number = checked.getAndIncrement();
-            var inside = Optional.ofNullable(names.higher(query.name() + "/"))
-                    .filter(name -> name.startsWith(query.name() + "/"));
-            if (inside.isPresent()) {
-                runner.fail(
-                        query.name(),
-                        new CodedFailure(
-                                ErrorCode.BAD_OPTION,
-                                "Its result's folder would also hold that of %s.sql. Rename one of them."
-                                        .formatted(inside.get())));
-            } else {
-                runner.check(query, gateways).ifPresent(tasks::add);
-            }
+            runner.check(query, places, gateways).ifPresent(tasks::add);
             progress.show(number / (double) batch.size(), "checking %,d queries".formatted(batch.size()));
         });
         return tasks.stream().sorted(Comparator.comparing(PendingQuery::name)).toList();

@@ -43,12 +43,13 @@ final class RetryingQueryRunner {
     }
 
     /** Empty if the query is not to be run, because its result is there already or because it is bad. */
-    Optional<PendingQuery> check(BatchQuery assignment, FailoverSession gateways) {
+    Optional<PendingQuery> check(BatchQuery assignment, ResultPlaces places, FailoverSession gateways) {
         return persist(assignment.name(), gateways, () -> {
             var task = assignment.read();
             if (adopt(task, gateways)) {
                 return null;
             }
+            places.requireOwnFolder(task.name());
             return gateways.whereAllowed(gateways.current(), gateway -> {
                 return task.withDigest(expect(task, gateway).filter(digest -> share));
             });
@@ -87,7 +88,10 @@ final class RetryingQueryRunner {
                 if (failed.code() == ErrorCode.GATEWAY_UNAVAILABLE) {
                     // Unlike a refusal this counts against the query, so that none is run for ever.
                     throw new CodedException(ErrorCode.WORKERS_LOST, failed.reason());
-                } else if (failed.code() != ErrorCode.OUTPUT_EXISTS || !adopt(task, gateways)) {
+                }
+                // A damaged reply has the code FAILED, and so has a run whose draft an abandoned one has removed.
+                boolean mayBePublished = failed.code() == ErrorCode.OUTPUT_EXISTS || failed.code() == ErrorCode.FAILED;
+                if (!mayBePublished || !adopt(task, gateways)) {
                     throw failed;
                 }
                 return task;
@@ -95,7 +99,7 @@ final class RetryingQueryRunner {
         });
     }
 
-    void fail(String name, CodedFailure why) {
+    private void fail(String name, CodedFailure why) {
         logbook.fail(name, why);
         progress.note(name + " failed: " + why.message());
     }
