@@ -15,3 +15,6 @@ The count of rows catches another loss too: Spark passed over a row group whose 
 
 **Cost.** The driver reads whole footers, and asks for each file's status once more. A file that is changed or removed before
 its load is published now fails that load.
+
+**A second reading** found that a missing path with an open bracket gave exit code 1. It is now `FILE_NOT_FOUND`
+(`LoadedFilesTest.aMissingPathThatIsNoPatternIsNotFound`).

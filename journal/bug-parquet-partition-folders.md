@@ -15,3 +15,6 @@ without the fix. `folderValuesKeepSparksTypesWhereThoseAreExact` guards the type
 
 **Cost.** A new table from `month=01` has a string where it had a number. A wildcard such as `day=*` now gives a column, so an append
 with it is refused by a table that lacks that column.
+
+**A second reading** found that `day=*` over CSV files which have a column `day` too was now refused, for two columns of one name. The
+file's own column wins there as well (`LoadedFilesTest.aCsvFilesOwnColumnIsKeptToo`).

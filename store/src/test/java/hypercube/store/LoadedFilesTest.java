@@ -8,9 +8,11 @@ import static hypercube.store.error.ErrorCode.UNSUPPORTED_INPUT;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.google.common.primitives.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -20,13 +22,16 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.example.data.simple.SimpleGroup;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.LocalOutputFile;
 import org.apache.parquet.schema.MessageTypeParser;
 import org.apache.spark.TaskContext;
@@ -35,6 +40,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A load has each row of each of its files once, with the columns that files and folders give, or it is refused. */
 @Tag("slow")
@@ -123,6 +130,55 @@ class LoadedFilesTest {
         assertFails(SCHEMA_MISMATCH, "late.parquet", () -> it.replace("t=" + in + "/days"));
         it.replace("t=" + in + "/ids");
         assertEquals(List.of("[2]", "[3]"), it.rows("FROM t"));
+    }
+
+    @Test
+    void aCsvFilesOwnColumnIsKeptToo() throws IOException {
+        Files.writeString(Files.createDirectories(in.resolve("day=1/hour=6")).resolve("a.csv"), "id,DAY\n7,monday\n");
+        it.replace("t=" + in + "/day=*");
+        assertEquals(List.of("[7,monday,6]"), it.rows("FROM t"));
+    }
+
+    @Test
+    void twoDotsAfterALinkLeadAboveItsTarget() throws IOException {
+        ids("a.parquet", "real/a.parquet", "real/day/a.parquet");
+        Files.createSymbolicLink(in.resolve("link"), Path.of("real/day"));
+        it.replace("t=" + in + "/link/../a.parquet", "u=file://" + in + "/link/./../*.parquet");
+        assertEquals(List.of("[1,1]"), it.rows("FROM t, u"));
+    }
+
+    @Test
+    void aMissingPathThatIsNoPatternIsNotFound() {
+        assertFails(FILE_NOT_FOUND, "export [2026", () -> it.replace("t=" + in + "/export [2026"));
+    }
+
+    @Test
+    void parquetFilesThatWereJoinedEndToEndAreRefused() throws IOException {
+        ids("a.parquet");
+        Files.write(in.resolve("a.parquet"), Files.readAllBytes(in.resolve("a.parquet")), StandardOpenOption.APPEND);
+        assertFails(CORRUPT_FILE, "a.parquet", () -> it.replace("t=" + in));
+
+        it.replace("t=" + it.parquet("SELECT 'PAR1PAR1' AS text"));
+        assertEquals(List.of("[PAR1PAR1]"), it.rows("FROM t"));
+    }
+
+    @ParameterizedTest
+    @EnumSource(WriterVersion.class)
+    void aGzipPageIsHeldAgainstGzipsOwnChecksum(WriterVersion version) throws IOException {
+        Path file = Files.createDirectories(in).resolve("a.parquet");
+        var schema = MessageTypeParser.parseMessageType("message m { optional binary text; }");
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(file))
+                .withType(schema)
+                .withWriterVersion(version)
+                .withCompressionCodec(CompressionCodecName.GZIP)
+                .withPageWriteChecksumEnabled(false)
+                .build()) {
+            writer.write(new SimpleGroup(schema).append("text", "ab".repeat(99) + "cd".repeat(99)));
+        }
+        it.replace("t=" + file);
+
+        Files.write(file, withLongerGzipStream(Files.readAllBytes(file)));
+        assertFails(CORRUPT_FILE, "a.parquet", () -> it.replace("t=" + file));
     }
 
     @Test
@@ -221,6 +277,27 @@ class LoadedFilesTest {
         Files.write(file, damaged.toByteArray());
         assertFails(CORRUPT_FILE, "a.parquet", () -> it.replace("t=" + file));
         assertTrue(it.store().latest().isEmpty());
+    }
+
+    /** Flips the last bit that makes the first gzip stream give more bytes, so that a reader has enough before its end. */
+    private static byte[] withLongerGzipStream(byte[] file) throws IOException {
+        int start = Bytes.indexOf(file, new byte[] {0x1f, (byte) 0x8b, 8});
+        int length = gunzip(file, start).readAllBytes().length;
+        for (int bit = 8 * file.length - 1; ; bit--) {
+            byte[] damaged = file.clone();
+            damaged[bit / 8] ^= (byte) (1 << bit % 8);
+            try {
+                if (gunzip(damaged, start).readNBytes(length + 1).length > length) {
+                    return damaged;
+                }
+            } catch (IOException noticed) {
+                // Any reader would notice this bit.
+            }
+        }
+    }
+
+    private static InputStream gunzip(byte[] bytes, int start) throws IOException {
+        return new GZIPInputStream(new ByteArrayInputStream(bytes, start, bytes.length - start));
     }
 
     /** Files of one row each, whose ids count from 0. */

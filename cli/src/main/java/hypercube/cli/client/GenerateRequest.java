@@ -17,7 +17,7 @@ public record GenerateRequest(long transfers, long seed, String out) {
         if (LocationParser.isUrl(out)) {
             return write(out, gateways.current(), watcher);
         }
-        var url = "file:" + Path.of(out).toAbsolutePath().normalize();
+        var url = "file:" + LocationParser.absolute(Path.of(out));
         if (gateways.isEmbedded()) {
             return write(url, gateways.current(), watcher);
         }

@@ -34,9 +34,7 @@ public record LoadSourceArgument(String table, String path) {
 
     /** Where the cluster finds the data, after an upload if it needs one. */
     Located locate(FailoverSession gateways) {
-        String url = LocationParser.isUrl(path)
-                ? path
-                : "file:" + Path.of(path).toAbsolutePath().normalize();
+        String url = LocationParser.isUrl(path) ? path : "file:" + LocationParser.absolute(Path.of(path));
         if (!needsUpload(gateways)) {
             return new Located(table, url, path, Optional.empty());
         }

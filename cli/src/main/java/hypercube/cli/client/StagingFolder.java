@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.gateway.result.ResultParts;
+import hypercube.store.disk.LocationParser;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.File;
@@ -44,7 +45,7 @@ public final class StagingFolder implements AutoCloseable {
     /** @param owner the {@code --out} of the command that writes the draft, which is the target or a folder above it */
     static StagingFolder of(Path target, Path owner) {
         requireFree(target);
-        var absolute = target.toAbsolutePath().normalize();
+        var absolute = LocationParser.absolute(target);
         var nearest = absolute.getParent();
         while (!Files.exists(nearest)) {
             nearest = nearest.getParent();
@@ -148,7 +149,7 @@ public final class StagingFolder implements AutoCloseable {
     private static String prefixOf(Path owner) {
         return PREFIX
                 + UUID.nameUUIDFromBytes(
-                        owner.toAbsolutePath().normalize().toString().getBytes(UTF_8)) + "-";
+                        LocationParser.absolute(owner).toString().getBytes(UTF_8)) + "-";
     }
 
     static void sync(Path path) throws IOException {

@@ -10,6 +10,7 @@ import hypercube.cli.client.ResultDestination;
 import hypercube.cli.terminal.ProgressLine;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.access.SessionSettingsGuard;
+import hypercube.store.disk.LocationParser;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
@@ -123,10 +124,7 @@ public final class BatchRunner {
 
     /** The pin outlives gateways and this process, so an unfinished night finds its version for another day. */
     private String pinName() {
-        return "night "
-                + (out instanceof LocalResultFolder folder
-                        ? folder.path().toAbsolutePath().normalize()
-                        : out);
+        return "night " + (out instanceof LocalResultFolder folder ? LocationParser.absolute(folder.path()) : out);
     }
 
     private void savePage(BatchOutputFolder folder, String html) {

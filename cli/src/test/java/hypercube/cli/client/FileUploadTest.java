@@ -67,6 +67,18 @@ class FileUploadTest {
     }
 
     @Test
+    void twoDotsAfterALinkLeadAboveItsTarget() throws IOException {
+        write("a.csv", 1);
+        write("real/a.csv", 2);
+        Files.createSymbolicLink(in.resolve("link"), Files.createDirectory(in.resolve("real/day")));
+        load("above", in + "/link/../a.csv");
+        assertEquals(List.of("[2]"), rows("above"));
+
+        StagingFolder.of(in.resolve("link/../out"), in);
+        assertEquals(3, in.resolve("real").toFile().list().length, "a result's draft lies beside its place");
+    }
+
+    @Test
     void aRepeatDoesNotLookAtItsFiles() throws IOException {
         Path file = write("a.csv", 1);
         long version = load("daily", file.toString());

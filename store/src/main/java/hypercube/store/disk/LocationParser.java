@@ -4,6 +4,7 @@ import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.util.regex.Pattern;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.hadoop.conf.Configuration;
@@ -27,6 +28,22 @@ public final class LocationParser {
             throw refusal("'%s' is a URL, but only a path on this machine can be used here.", location);
         }
         return java.nio.file.Path.of(location);
+    }
+
+    /** The absolute path without dots. As for the operating system, {@code ..} after a link leads above its target. */
+    public static java.nio.file.Path absolute(java.nio.file.Path path) {
+        var resolved = path.toAbsolutePath().getRoot();
+        for (var name : path.toAbsolutePath()) {
+            if (name.toString().equals("..") && Files.isSymbolicLink(resolved)) {
+                try {
+                    resolved = resolved.toRealPath();
+                } catch (IOException broken) {
+                    throw refusal("Cannot use '%s', since the link %s leads nowhere.", path, resolved);
+                }
+            }
+            resolved = resolved.resolve(name).normalize();
+        }
+        return resolved;
     }
 
     /** A place for a store or a result. Both are published by a rename, which object stores do not make atomic. */

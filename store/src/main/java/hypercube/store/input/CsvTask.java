@@ -15,7 +15,7 @@ import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.TaskCompletionListener;
 
 /** A piece of a CSV file, with the file's header: all that an executor needs to read it. */
-record CsvTask(CsvFile.Piece piece, List<String> header) implements Serializable {
+record CsvTask(CsvFile.Piece piece, List<String> header, List<String[]> folderColumns) implements Serializable {
     static List<CsvTask> of(CsvFile file, Configuration hadoop) {
         try {
             List<CsvFile.Piece> pieces = file.pieces(hadoop);
@@ -25,8 +25,13 @@ record CsvTask(CsvFile.Piece piece, List<String> header) implements Serializable
                     .fields();
             // An unnamed column, such as the index that pandas writes, gets the name that Spark would give it.
             Arrays.setAll(names, at -> StringUtils.isEmpty(names[at]) ? "_c" + at : names[at]);
+            // Some writers keep a folder's column in the files too. The file's own values are then loaded.
+            List<String> own = Arrays.stream(names).map(InputSchema::key).toList();
+            List<String[]> added = file.partition().stream()
+                    .filter(column -> !own.contains(InputSchema.key(column[0])))
+                    .toList();
             return pieces.stream()
-                    .map(piece -> new CsvTask(piece, List.of(names)))
+                    .map(piece -> new CsvTask(piece, List.of(names), added))
                     .toList();
         } catch (IOException failure) {
             throw ReadErrorClassifier.file(file.path(), failure);
@@ -59,10 +64,6 @@ record CsvTask(CsvFile.Piece piece, List<String> header) implements Serializable
         List<String> names = new ArrayList<>(header);
         folderColumns().forEach(column -> names.add(column[0]));
         return names;
-    }
-
-    private List<String[]> folderColumns() {
-        return piece.file().partition();
     }
 
     private CsvFile.Line arranged(CsvFile.Line line, int[] order) {

@@ -41,6 +41,11 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
         try {
             Path path = new Path(location);
             FileSystem system = LocationParser.fileSystemOf(path, hadoop);
+            if (isLocal(system) && location.contains("..")) {
+                // Hadoop has taken the dots out as text, without a look at links.
+                var onDisk = java.nio.file.Path.of(location.replaceFirst("^file:(//[^/]*)?", ""));
+                path = new Path("file", null, LocationParser.absolute(onDisk).toString());
+            }
             return list(location, system, system.makeQualified(path));
         } catch (IllegalArgumentException | FileNotFoundException bad) {
             throw new CodedException(
@@ -110,7 +115,7 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
     private static List<FileStatus> matching(FileSystem system, FileStatus start, String pattern) throws IOException {
         List<FileStatus> matches = List.of(start);
         for (String part : pattern.split("/+")) {
-            GlobPattern glob = new GlobPattern(part);
+            GlobPattern glob = globOf(part);
             Predicate<String> wanted = name -> glob.matches(name) && (!glob.hasWildcard() || isVisible(name));
             List<FileStatus> next = new ArrayList<>();
             for (FileStatus match : matches) {
@@ -121,6 +126,14 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
             matches = next;
         }
         return matches;
+    }
+
+    private static GlobPattern globOf(String name) throws FileNotFoundException {
+        try {
+            return new GlobPattern(name);
+        } catch (RuntimeException malformed) { // Hadoop hides the class of this exception.
+            throw new FileNotFoundException("'%s' is neither a name there nor a valid wildcard.".formatted(name));
+        }
     }
 
     private static void collect(FileSystem system, FileStatus entry, Set<FileStatus> files) throws IOException {

@@ -2,7 +2,6 @@ package hypercube.store.input;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
-import hypercube.store.table.ReaderSettings;
 import java.io.IOException;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -18,9 +17,6 @@ import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.apache.spark.api.java.JavaSparkContext;
-import org.apache.spark.sql.SparkSession;
-import org.apache.spark.util.SerializableConfiguration;
 
 /**
  * Refuses INT96 timestamps that are finer than a microsecond. Spark's reader drops their nanoseconds before any
@@ -33,23 +29,7 @@ final class Int96PrecisionCheck {
         return column.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.INT96;
     }
 
-    static void run(SparkSession spark, List<ParquetFooter> footers, Configuration conf) {
-        List<String> paths = footers.stream()
-                .filter(ParquetFooter::hasInt96)
-                .map(footer -> footer.file().getPath().toString())
-                .toList();
-        if (paths.isEmpty()) {
-            return;
-        }
-        Configuration strict = new Configuration(conf);
-        ReaderSettings.STRICT.forEach(strict::set);
-        var hadoop = SerializableConfiguration.broadcast(spark.sparkContext(), strict);
-        JavaSparkContext.fromSparkContext(spark.sparkContext())
-                .parallelize(paths, paths.size())
-                .foreach(path -> check(new Path(path), hadoop.value().value()));
-    }
-
-    private static void check(Path file, Configuration hadoop) {
+    static void run(Path file, Configuration hadoop) {
         Optional<String> tooFine;
         try (ParquetFileReader reader = ParquetFileReader.open(HadoopInputFile.fromPath(file, hadoop))) {
             tooFine = columnWithNanoseconds(reader);

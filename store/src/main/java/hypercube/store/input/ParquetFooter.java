@@ -1,10 +1,15 @@
 package hypercube.store.input;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
@@ -13,6 +18,7 @@ import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.Footer;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
@@ -45,15 +51,30 @@ import org.apache.spark.sql.types.YearMonthIntervalType;
  *
  * @param nanos the columns of nanosecond timestamps, which Spark reads as numbers, and the type that each becomes
  */
-record ParquetFooter(FileStatus file, InputSchema columns, Map<String, DataType> nanos, boolean hasInt96, long rows) {
+record ParquetFooter(
+        FileStatus file,
+        InputSchema columns,
+        Map<String, DataType> nanos,
+        boolean hasInt96,
+        boolean hasGzip,
+        long rows) {
+    private static final long TWO_MARKS =
+            ByteBuffer.wrap("PAR1PAR1".getBytes(US_ASCII)).getLong();
+    private static final int LEAST_FOOTER_BYTES = 24;
+
     static ParquetFooter of(FileStatus file, SQLConf settings, Configuration hadoop) {
         ParquetMetadata footer = read(file, hadoop);
         MessageType stored = footer.getFileMetaData().getSchema();
+        List<ColumnChunkMetaData> chunks = footer.getBlocks().stream()
+                .flatMap(rowGroup -> rowGroup.getColumns().stream())
+                .toList();
+        requireOneFile(file, chunks, hadoop);
         return new ParquetFooter(
                 file,
                 new InputSchema(file.getPath().toString(), schemaOf(file, footer, settings)),
                 nanosOf(file, stored),
                 stored.getColumns().stream().anyMatch(Int96PrecisionCheck::isInt96),
+                chunks.stream().anyMatch(GzipPageCheck::isGzip),
                 footer.getBlocks().stream()
                         .mapToLong(BlockMetaData::getRowCount)
                         .sum());
@@ -70,6 +91,32 @@ record ParquetFooter(FileStatus file, InputSchema columns, Map<String, DataType>
                         file.getPath() + " is not a whole Parquet file. (A CSV file's name must end in .csv or .tsv.)",
                         failure);
             }
+            throw ReadErrorClassifier.file(file.getPath(), failure);
+        }
+    }
+
+    /**
+     * Files that were joined end to end look like the last of them. The others then lie within as many bytes as its
+     * columns leave over, and the first ends with the length of its footer and Parquet's mark, which the next repeats.
+     */
+    private static void requireOneFile(FileStatus file, List<ColumnChunkMetaData> chunks, Configuration hadoop) {
+        long spareBytes = file.getLen()
+                - chunks.stream().mapToLong(ColumnChunkMetaData::getTotalSize).sum();
+        try (var in =
+                new BufferedInputStream(HadoopInputFile.fromStatus(file, hadoop).newStream())) {
+            long lastEight = 0;
+            int fourBefore = 0;
+            for (long at = 0; at < Math.min(spareBytes, file.getLen()); at++) {
+                fourBefore = fourBefore << 8 | (int) (lastEight >>> 56);
+                lastEight = lastEight << 8 | in.read();
+                int footerBytes = Integer.reverseBytes(fourBefore);
+                if (lastEight == TWO_MARKS && footerBytes >= LEAST_FOOTER_BYTES && footerBytes < at) {
+                    throw new CodedException(
+                            ErrorCode.CORRUPT_FILE,
+                            file.getPath() + " is several Parquet files, joined end to end. Load them from a folder.");
+                }
+            }
+        } catch (IOException failure) {
             throw ReadErrorClassifier.file(file.getPath(), failure);
         }
     }

@@ -18,10 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.ArrayUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.paths.SparkPath;
 import org.apache.spark.sql.Column;
 import org.apache.spark.sql.Dataset;
@@ -38,6 +41,7 @@ import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.util.SerializableConfiguration;
 import scala.Option;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -66,7 +70,8 @@ record ParquetInput(Dataset<Row> rows, List<ParquetFooter> footers) {
             }
         }
         ListedFileIndex index = index(listing, first.columns(), folderTypes);
-        Int96PrecisionCheck.run(spark, footers, hadoop);
+        checkOnExecutors(spark, footers.stream().filter(ParquetFooter::hasGzip), hadoop, GzipPageCheck::run);
+        checkOnExecutors(spark, footers.stream().filter(ParquetFooter::hasInt96), hadoop, Int96PrecisionCheck::run);
         var relation = new HadoopFsRelation(
                 index,
                 index.partitionSchema(),
@@ -96,6 +101,24 @@ record ParquetInput(Dataset<Row> rows, List<ParquetFooter> footers) {
                 .filter(footer -> counts.getOrDefault(footer.file().getPath(), 0L) != footer.rows())
                 .map(footer -> footer.file().getPath())
                 .findFirst();
+    }
+
+    private static void checkOnExecutors(
+            SparkSession spark,
+            Stream<ParquetFooter> files,
+            Configuration conf,
+            VoidFunction2<Path, Configuration> check) {
+        List<String> paths =
+                files.map(footer -> footer.file().getPath().toString()).toList();
+        if (paths.isEmpty()) {
+            return;
+        }
+        Configuration strict = new Configuration(conf);
+        ReaderSettings.STRICT.forEach(strict::set);
+        var hadoop = SerializableConfiguration.broadcast(spark.sparkContext(), strict);
+        JavaSparkContext.fromSparkContext(spark.sparkContext())
+                .parallelize(paths, paths.size())
+                .foreach(path -> check.call(new Path(path), hadoop.value().value()));
     }
 
     /** Some writers keep a folder's column in the files too. The files' own values are then the ones that are loaded. */
