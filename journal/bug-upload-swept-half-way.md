@@ -14,3 +14,6 @@ also tells `load` how many files and bytes it has listed, in `sizes`, and a load
 `ProceduresTest.aFolderThatLacksSomeOfItsUploadIsNotLoaded` covers the new parameter.
 
 **Cost.** `load` has the new optional parameter `sizes`, so the client needs a gateway that has it.
+
+**A second reading** closed the case of a SQL client that pauses for a day and gives no `sizes`. An uploaded folder, or a wildcard
+over one, is now refused without them, and a single file still needs none (`ProceduresTest.onlyASingleUploadedFileIsLoadedWithoutItsSize`).

@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import hypercube.gateway.GatewayFiles;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import hypercube.store.input.ReadErrorClassifier;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -80,6 +82,28 @@ public record FileTransferArea(Path root) {
             GatewayFiles.append(file, bytes);
         }
         return disk.makeQualified(file);
+    }
+
+    /**
+     * Whether a load's path is a folder of uploads, or a wildcard over them. The sweep may have taken its earlier files,
+     * which only the client can know. A single file is safe, since {@link #upload} does not continue one that has gone.
+     */
+    public boolean isUploadedFolder(String location) {
+        String uploads = new Path(root, "upload-").toUri().getPath();
+        int start = location.indexOf(uploads);
+        if (start < 0) {
+            return false;
+        }
+        String name = location.substring(start + uploads.length());
+        try {
+            return GatewayFiles.of(root)
+                    .getFileStatus(new Path(root + "/upload-" + name))
+                    .isDirectory();
+        } catch (FileNotFoundException noSuchName) {
+            return StringUtils.containsAny(name, "*?[{");
+        } catch (IOException failure) {
+            throw ReadErrorClassifier.file(location, failure);
+        }
     }
 
     /** Removes what clients have abandoned: the folders in which nothing has been written for a day. */

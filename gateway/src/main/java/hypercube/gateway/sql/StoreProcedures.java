@@ -160,6 +160,12 @@ final class StoreProcedures {
         if (!sources.stream().map(LoadSpec.Source::path).toList().containsAll(sizes.keySet())) {
             throw call.bad("sizes", "names a path that is not among the tables'");
         }
+        for (LoadSpec.Source source : sources) {
+            if (source.expected().isEmpty()
+                    && call.serverContext().transferArea().isUploadedFolder(source.path())) {
+                throw call.bad("sizes", "must give array(files, bytes) for the uploaded " + source.path());
+            }
+        }
         return sources;
     }
 

@@ -312,6 +312,21 @@ class ProceduresTest {
         assertEquals(ErrorCode.FILE_NOT_FOUND, refusal.code());
     }
 
+    @Test
+    void onlyASingleUploadedFileIsLoadedWithoutItsSize() {
+        String file = row("CALL upload('rest/b.csv', 0, :bytes)", "bytes", "a\n1\n".getBytes())
+                .getString(0);
+        for (String path : List.of(file.replace("/b.csv", ""), file.replace("/b.csv", "/*.csv"))) {
+            var refusal = failure("CALL load(map('rest', array(:path)))", Map.of("path", path));
+            assertTrue(refusal.message().contains("sizes"), refusal.message());
+        }
+        // The key has been used, so this adds no version for other tests to see.
+        assertEquals(
+                1,
+                row("CALL load(map('rest', array(:path)), key => 'k')", "path", file)
+                        .getLong(0));
+    }
+
     private static Row row(String sql, String name, Object value) {
         return SessionFactory.call(session, sql, Map.of(name, value)).get(0);
     }
