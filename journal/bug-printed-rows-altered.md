@@ -15,3 +15,6 @@ inside arrays, maps and structs, before they leave the gateway. `--format` is re
 
 **Cost.** Intervals are printed as `INTERVAL '1' DAY`, and no longer as `PT24H`. `show` has a new argument, `printable`, so a new command line cannot print rows
 from an older gateway.
+
+**A second reading** found that a map lost an entry if two of its keys were instants with one text, as when New York's clocks go back. In a zone whose clocks
+change, a map with timestamps in its keys is now printed whole, as Spark's text (`FailoverTest.aMapKeepsTwoKeysThatTheClocksShowAlike`).

@@ -13,3 +13,6 @@ its bytes used to be replaced.
 **Test.** `StatementSplitterTest`, and `FailoverTest.noStatementIsSkippedInSilence`.
 
 **Cost.** A `--` comment that ends in a backslash now takes in the next line, as it does in Spark.
+
+**A second reading** found that a carriage return within quotes became a line feed, and that a byte order mark was refused. A script's lines now keep their
+ends, and the mark is passed over, as in a query's file (`FailoverTest.aScriptKeepsItsCarriageReturnsAndMayHaveAByteOrderMark`).

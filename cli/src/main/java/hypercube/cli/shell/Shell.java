@@ -24,7 +24,7 @@ public record Shell(ShellInterpreter interpreter, FailoverSession gateways, Prog
     /** A failure ends the script, with that failure's exit code. */
     public void follow(BufferedReader script) throws IOException {
         var text = new StringBuilder();
-        for (String line; (line = script.readLine()) != null; ) {
+        for (String line = nextLine(script).replaceFirst("^\uFEFF", ""); !line.isEmpty(); line = nextLine(script)) {
             boolean isFarewell = ShellInterpreter.isFarewell(line);
             if ((isFarewell || ShellInterpreter.isCommand(line)) && hearIfWhole(text)) {
                 if (isFarewell) {
@@ -32,13 +32,25 @@ public record Shell(ShellInterpreter interpreter, FailoverSession gateways, Prog
                 }
                 interpreter.hear(line);
             } else {
-                text.append(line).append('\n');
+                text.append(line);
                 if (line.contains(";")) {
                     hearIfWhole(text);
                 }
             }
         }
         interpreter.hear(text.toString());
+    }
+
+    /** The line with its end as it is written, which may be a part of a quoted value. Empty once the script has ended. */
+    private static String nextLine(BufferedReader script) throws IOException {
+        var line = new StringBuilder();
+        for (int next = script.read(); next >= 0; next = script.read()) {
+            line.append((char) next);
+            if (next == '\n') {
+                break;
+            }
+        }
+        return line.toString();
     }
 
     /** Carries the statements out and forgets them, unless the last has yet to end. Tells whether it did. */

@@ -13,7 +13,9 @@ import hypercube.cli.terminal.ResultTable;
 import hypercube.gateway.CodedFailure;
 import hypercube.store.error.ErrorCode;
 import hypercube.testing.KnownIssue;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -201,6 +203,22 @@ class FailoverTest {
                 "2026-03-02 21:00:00,0001-01-01 00:00:00,1582-10-10,+12345-01-01,INTERVAL '200000' DAY,"
                         + "{1582-10-10:[INTERVAL '13' MONTH]}",
                 client.ask(form.formatted(sql)).replace("\"", ""));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s", "EXECUTE IMMEDIATE \"%s\""})
+    void aMapKeepsTwoKeysThatTheClocksShowAlike(String form) {
+        var client = new Client("SET TIME ZONE 'America/New_York'");
+        String sql = "SELECT map(TIMESTAMP '2026-11-01 05:30:00Z', 1, TIMESTAMP '2026-11-01 06:30:00Z', 2) AS m";
+        assertEquals("\"{2026-11-01 01:30:00 -> 1, 2026-11-01 01:30:00 -> 2}\"", client.ask(form.formatted(sql)));
+    }
+
+    @Test
+    void aScriptKeepsItsCarriageReturnsAndMayHaveAByteOrderMark() throws IOException {
+        var client = new Client("");
+        String script = "\uFEFF.mode csv\r\nSELECT hex('a\rb\r\nc') AS h;\r\nquit\r\nSELECT 1;";
+        new Shell(client.interpreter, null, null).follow(new BufferedReader(new StringReader(script)));
+        assertEquals("h\n610D620D0A63\n", client.printed);
     }
 
     @ParameterizedTest

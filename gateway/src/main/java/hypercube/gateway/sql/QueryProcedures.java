@@ -125,7 +125,7 @@ final class QueryProcedures {
         if (call.flag("printable")) {
             String timeZone = call.session().sessionState().conf().sessionLocalTimeZone();
             return new ProcedureResult(
-                    PrintableRows.schemaOf(query.schema()),
+                    PrintableRows.schemaOf(query.schema(), timeZone),
                     PrintableRows.of(preview.first(), query.schema(), timeZone).toArray(InternalRow[]::new));
         }
         return new ProcedureResult(
