@@ -4,7 +4,7 @@
 
 **Cause.** `PlanDigest` looked for casts of 'now' and its like only among a plan's fields. `to_date` and `to_timestamp` keep their cast in a replacement, which is no field.
 
-**Fix.** It also looks into replacements.
+**Fix.** It also looks into replacements. A second reader found the same in `to_date(nvl('today', ''))`, whose text Spark does not yet call foldable, so any expression of constants alone now counts.
 
 **Test.** `PlanDigestTest.aQueryThatDependsOnChanceTheClockOrTheUserEqualsNoOther`.
 

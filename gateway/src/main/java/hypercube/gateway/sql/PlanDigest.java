@@ -149,7 +149,9 @@ final class PlanDigest {
     /** Spark casts the constants 'now', 'today' and their like to the time at which the query runs, in to_date too. */
     private static boolean mayReadTheClock(Cast cast) {
         Expression text = cast.child();
-        if (!(cast.dataType() instanceof DatetimeType && text.dataType() instanceof StringType && text.foldable())) {
+        // A function such as nvl becomes foldable only once the optimiser has replaced it.
+        boolean constant = text.foldable() || text.references().isEmpty() && text.exists(Literal.class::isInstance);
+        if (!(cast.dataType() instanceof DatetimeType && text.dataType() instanceof StringType && constant)) {
             return false;
         }
         return !(text instanceof Literal)

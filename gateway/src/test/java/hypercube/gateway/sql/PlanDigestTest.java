@@ -97,6 +97,7 @@ class PlanDigestTest {
                 "SELECT 'now'::TIMESTAMP",
                 "SELECT concat('to', 'day')::DATE",
                 "SELECT to_date('yesterday')",
+                "SELECT to_date(nvl('today', ''))",
                 "SELECT to_timestamp('now')",
                 "SELECT try_to_timestamp('now')",
                 "FROM t TABLESAMPLE (50 PERCENT)",
