@@ -1,6 +1,7 @@
 package hypercube.core.schedule;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import hypercube.core.tile.WordHash;
 import hypercube.testing.KnownIssue;
@@ -41,6 +42,19 @@ class OneLostMachineTest {
             host.at(600_000 + 2 * WORK_MILLIS, () -> host.kill(0));
             host.run();
         });
+    }
+
+    /** Few orders of events lead here. These seeds, which a search found, give one of them on three machines. */
+    @Test
+    @KnownIssue(name = "machine-lost-twice", failsWith = "The retry budget is exhausted")
+    void whenItComesBackAndIsLostAgain() {
+        var shuffle = Shuffle.draw(new Random(WordHash.route(34))).orElseThrow();
+        var random = new Random(WordHash.route(103234));
+        var host = new Simulation(shuffle, WORK_MILLIS, random, Simulation.Start.PLAIN);
+        host.crowd(10_000);
+        host.at(1 + random.nextLong(2 * WORK_MILLIS), () -> host.flap(WORK_MILLIS));
+        host.run();
+        assertFalse(host.exhausted, "The retry budget is exhausted");
     }
 
     private static void assertNoneIsExhausted(Consumer<Simulation> round) {

@@ -1,12 +1,15 @@
 package hypercube.gateway.query;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.JoinEstimate;
 import hypercube.core.report.QueryEstimate;
 import hypercube.gateway.access.User;
 import hypercube.spark.Hypercube;
+import hypercube.store.error.CodedException;
+import hypercube.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +29,16 @@ class TrackedQueryTest {
         query.estimated(new QueryEstimate(List.of(block, block), List.of(), List.of()));
         query.estimated(new QueryEstimate(List.of(block), List.of(), List.of()));
         assertEquals(200, query.status().estimate().orElseThrow().rows());
+    }
+
+    /** A client that was cut off meanwhile adopts the result, and has then never seen an estimate. */
+    @Test
+    @KnownIssue(name = "estimate-told-to-nobody", failsWith = "The rows were let go")
+    void anAnnouncedQueryMovesNoRowUntilItsEstimateIsTaken() {
+        var query = new TrackedQuery(
+                new QuerySubmission("1", User.operator("ann"), "ann", "run", "", true), "", Optional.empty());
+        var estimate = new QueryEstimate(List.of(), List.of(), List.of());
+        assertThrows(CodedException.class, () -> query.estimated(estimate), "The rows were let go");
     }
 
     /** The engine's lock holds the status up where it reads the phase, which may turn to joining meanwhile. */
