@@ -70,6 +70,15 @@ class ExcludedRowsTest {
         assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
     }
 
+    @Test
+    @KnownIssue(name = "night-rand-in-a-key", failsWith = "NullPointerException")
+    void aSingleTaskMayDrawRandomValuesInItsJoinKey() {
+        var sql = """
+            SELECT t.id FROM t JOIN quarantine q ON q.id = t.src WHERE t.src + floor(rand()) IN (
+              SELECT u.src FROM t u JOIN quarantine v ON v.id = u.src)""";
+        assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
