@@ -11,4 +11,4 @@ Tasks fetch the survivors of a layout that has files, and do not read them in pl
 **Test.** `LayoutStorageTest` flips every bit of a file, and one of a waiting parcel. `ReducedQueriesTest.aLayoutWhoseFilesAreDamagedIsBuiltAgain` damages a layout between two queries. Without the fix its grid
 failed; in its other two cases the damage happened to raise an error that already led to a new layout.
 
-**Cost.** Mapped files are a quarter larger, which the forecast of a layout's size leaves out. A read from one takes a multiplication or two, and its survivors are copied once more. Neither was measured. A layout on the heap pays nothing.
+**Cost.** Mapped files are a quarter larger, so a layout is designed for four fifths of its scratch space. At first that was left out, and its files could pass `layoutScratch` (`ReducedJoinTest.theChecksumsOfALayoutCountAgainstItsScratchSpace`). A read from one takes a multiplication or two, and its survivors are copied once more. Neither was measured. A layout on the heap pays nothing.

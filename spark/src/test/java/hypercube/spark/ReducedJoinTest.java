@@ -149,6 +149,19 @@ class ReducedJoinTest {
     }
 
     @Test
+    void theChecksumsOfALayoutCountAgainstItsScratchSpace() {
+        var sql = "SELECT count(*) FROM hops a JOIN hops b ON b.src = a.dst JOIN flags f ON f.account = a.src";
+        spark.conf().set("spark.hypercube.eager", true);
+        var whole = Outcome.inABatch(spark, sql);
+        Hops.defineIn(spark);
+        long bytes = whole.report().reduction().layout().orElseThrow().memoryBytes();
+        spark.conf().set("spark.hypercube.layoutMemory", 1);
+        spark.conf().set("spark.hypercube.layoutScratch", bytes / 3 * 12 / 10);
+        assertTrue(Outcome.inABatch(spark, sql).report().layoutRows()
+                < whole.report().layoutRows());
+    }
+
+    @Test
     void aTableThatIsTooLargeForALayoutStillGetsItsAnswers() {
         spark.conf().set("spark.hypercube.layoutScratch", 1L << 30);
         // The sample is of the first of the rows, whose memos suggest gigabytes.

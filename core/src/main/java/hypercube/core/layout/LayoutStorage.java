@@ -82,6 +82,11 @@ public final class LayoutStorage implements AutoCloseable {
         return heapBytes.get();
     }
 
+    /** How many bytes of a layout fit in files of this size, beside their checksums. */
+    public static long heldByFiles(long fileBytes) {
+        return fileBytes / (Long.BYTES + MappedWords.checksumBytes(Long.BYTES)) * Long.BYTES;
+    }
+
     public boolean hasFiles() {
         return !files.isEmpty();
     }

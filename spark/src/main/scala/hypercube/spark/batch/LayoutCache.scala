@@ -3,6 +3,7 @@ package hypercube.spark.batch
 import java.util.WeakHashMap
 import java.util.concurrent.locks.ReentrantLock
 
+import hypercube.core.layout.LayoutStorage
 import hypercube.spark.driver.{DriverRuntime, HypercubeConf}
 import hypercube.spark.executor.ExecutorRuntime
 import hypercube.spark.recognise.TableSnapshot
@@ -23,13 +24,13 @@ private final case class ClusterSize(executors: Int, cores: Int, executorBytes: 
   def heapBytes: Long = ExecutorRuntime.layoutBytes(executorBytes) * (if (executors > 2) executors - 1 else 1)
 
   /** What they may take with their files. Rows that wait while a copy is built need the disks too, and so do rounds. */
-  def layoutBytes: Long = heapBytes + scratchBytes / 3
+  def layoutBytes: Long = heapBytes + LayoutStorage.heldByFiles(scratchBytes / 3)
 
   /** What one layout may take under these settings. */
   def layoutBytesUnder(conf: HypercubeConf): Long = {
     def onAll(each: Option[Long]) = each.map(bytes => (bytes.toDouble * executors).toLong)
-    onAll(conf.layoutBytes).foldLeft(heapBytes)(_ min _) + onAll(conf.layoutScratchBytes).fold(scratchBytes / 3)(
-      _ min scratchBytes)
+    val fileBytes = onAll(conf.layoutScratchBytes).fold(scratchBytes / 3)(_ min scratchBytes)
+    onAll(conf.layoutBytes).foldLeft(heapBytes)(_ min _) + LayoutStorage.heldByFiles(fileBytes)
   }
 
   /** Reductions work in the part of the heap that Spark leaves to its users, which is two thirds of what it manages. */
