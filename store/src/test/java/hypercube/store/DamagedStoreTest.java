@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
+import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -74,6 +76,22 @@ class DamagedStoreTest {
         assertEquals(List.of("[1000,499500]"), it.rows(QUERY));
         damage(".parquet", MORE_ROWS);
         assertFails(ErrorCode.CORRUPT_STORE, ".parquet", () -> it.rows(QUERY));
+    }
+
+    /** The footer gives the least and the greatest value in eight bytes each, and 999 becomes 487. */
+    @Test
+    @KnownIssue(name = "old-files-lack-checksums", failsWith = "is refused or read whole")
+    void damagedStatisticsOfAFileWithoutChecksumsLoseNoRows() throws IOException {
+        deleteChecksums();
+        damage(".parquet", file -> file.replace("\u00e7\u0003\0\0\0\0\0\0", "\u00e7\u0001\0\0\0\0\0\0"));
+        try {
+            assertEquals(
+                    List.of("[500]"),
+                    it.rows("SELECT count(*) FROM t WHERE amount >= 500"),
+                    "the file is refused or read whole");
+        } catch (CodedException refusal) {
+            assertEquals(ErrorCode.CORRUPT_STORE, refusal.code());
+        }
     }
 
     private void deleteChecksums() throws IOException {
