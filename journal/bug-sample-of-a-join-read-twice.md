@@ -6,9 +6,9 @@ and for a floating sum, which then did not equal its own maximum.
 **Cause.** A block gives its rows in another order each time. Only steps that Spark calls non-deterministic were computed once, and only those kept Spark from inlining a WITH.
 
 **Fix.** `ShareChoicesOverJoin` also computes once a sample, a LIMIT, an OFFSET, and a grouping or window that goes by the order of its rows, if it lies over a block and is read twice.
-A wider rule was [once withdrawn](meeting-spark.md) for four faults, and this one avoids them. It stores the step and not the whole WITH, so a sort above it stays. Readers' filters enter
-it unless the query draws random values. If a grouping or window has a division, a parsed string, an index or a user's function in or below it, a reader's filter may be its guard, so its joins are left to Spark instead.
+A wider rule was [once withdrawn](meeting-spark.md) for four faults, and this one avoids them. It stores the step and not the whole WITH, so a sort above it stays. If a reader's filter may be
+the guard of an error in a grouping or window, its joins are left to Spark instead. The first form of this fix had [bugs of its own](bug-shared-choices-break-good-queries.md).
 
 **Test.** `RepeatedChoicesTest.aChoiceOverAJoinIsMadeOnceForAllItsReaders` and `aFloatingSumOverAJoinEqualsItsOwnMaximum`. All five cases gave wrong answers.
 
-**Cost.** The step's rows are stored on two executors, and its join runs once and not twice. Joins that are left to Spark take several rounds, and the plan says why. A rarer error, such as an overflow, can be raised in a group that no reader wants.
+**Cost.** The step's rows are stored on two executors, and its join runs once and not twice. Joins that are left to Spark take several rounds, and the plan says why.

@@ -15,6 +15,7 @@ import org.apache.spark.sql.hypercube.RebuildLostCaches
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     extensions.injectPlanNormalizationRule(session => new ShareChoicesOverJoin(session.asInstanceOf[SparkSession]))
+    extensions.injectOptimizerRule(_ => LiftSharedChoices)
     extensions.injectOptimizerRule(_ => MarkCopiedSubplans)
     extensions.injectPreCBORule(session => new RebuildLostCaches(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => ReopenSubqueryJoins)

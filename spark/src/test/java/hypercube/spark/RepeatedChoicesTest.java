@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What may come out differently twice is computed once, or is left as Spark plans it. */
@@ -107,6 +108,70 @@ class RepeatedChoicesTest {
         var outcome = Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
         assertEquals(List.of(), outcome.report().blocks());
         assertTrue(outcome.fallbacks().get(0).contains("is read twice"), outcome.fallbacks()::toString);
+    }
+
+    /** Spark pushes filters into a WITH in two passes, and mixes up its columns if an alias has gone in between. */
+    @Test
+    void readersWithFiltersGetTheirOwnColumns() {
+        var sql = """
+                WITH renamed AS (SELECT id, src, dst, day FROM hops WHERE id < 3000),
+                flagged AS (SELECT h.* FROM renamed h JOIN flags ON account = h.src),
+                screened AS (
+                  SELECT h.* FROM flagged h JOIN hops o ON o.id = h.dst
+                  WHERE NOT EXISTS (SELECT 1 FROM flags WHERE flag = h.dst AND account < 100)),
+                running AS (
+                  SELECT *, sum(id) OVER (PARTITION BY day ORDER BY id, src ROWS 4 PRECEDING) AS recent FROM screened),
+                kept AS (SELECT * FROM running WHERE recent > 50)
+                SELECT a.src, a.dst, b.dst, b.recent FROM kept a JOIN kept b ON b.src = a.src AND b.dst <= a.dst""";
+        Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+    }
+
+    @Test
+    void theReadersAreJoinedByTheirWhereClauseAndInOneBlock() {
+        spark.conf().set("spark.hypercube.workers", 8);
+        var outcome = Outcome.of(spark, """
+                WITH g AS (SELECT x, sum(amount) AS total FROM %s WHERE x < 100 GROUP BY x)
+                SELECT count(*) FROM g a, g b, hops WHERE a.total = b.total AND id = a.x""".formatted(PAIRS));
+        assertEquals(2, outcome.assertAnswer(new Answer(List.of("100"))).rounds());
+    }
+
+    @Test
+    void onlyTheGroupsThatSomeReaderWantsAreJoined() {
+        spark.conf().set("spark.hypercube.workers", 8);
+        var outcome = Outcome.of(spark, """
+                WITH g AS (SELECT x, sum(amount) AS total FROM %s GROUP BY x)
+                SELECT x FROM g WHERE x = 7 AND total > 0 UNION ALL SELECT x FROM g WHERE x = 8 AND total > 1""".formatted(PAIRS));
+        outcome.assertAnswer(new Answer(List.of("7", "8")));
+        assertTrue(
+                outcome.report().shuffledRows() < 1.5 * Hops.ROWS,
+                outcome.report().estimate()::text);
+    }
+
+    /** Each value fails only on day 0, or only on day 6, which its reader does not want. */
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            sum(if(day = 0, 9223372036854775807, 1)); day > 0
+            max(CAST(day * 25 AS TINYINT)); day < 6
+            max(make_date(2027, day, 1)); day IN (SELECT id + 1 FROM range(6))
+            max(day); 6 / value > 0 AND day > 0""")
+    void andSoItIsWhateverTheError(String value, String filter) {
+        var sql = """
+                WITH g AS (SELECT day, %s AS value, sum(amount) AS total FROM %s GROUP BY day)
+                SELECT value, (SELECT max(total) > 0 FROM g) FROM g WHERE %s""".formatted(value, PAIRS, filter);
+        Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            1; y + 1; FROM g WHERE total = (SELECT max(total) FROM g)
+            4; y + 1; FROM g WHERE day > 2 AND total <= (SELECT max(total) FROM g)
+            6; day; FROM g a JOIN g b USING (day) WHERE day > 0 AND a.total = b.total
+            2; day; FROM (SELECT * FROM g WHERE day = 1 UNION ALL SELECT * FROM g WHERE day = 2) GROUP BY total > 0""")
+    void butNotIfSparkWouldComputeTheSame(String count, String divisor, String readers) {
+        var sql = "WITH g AS (SELECT day, sum(amount / (%s)) AS total FROM %s GROUP BY day) SELECT count(*) %s"
+                .formatted(divisor, PAIRS, readers);
+        var outcome = Outcome.of(spark, sql).assertAnswer(new Answer(List.of(count)));
+        assertEquals(List.of(), outcome.fallbacks());
     }
 
     @ParameterizedTest

@@ -89,6 +89,13 @@ object HypercubeSettings {
 
   private[spark] def isEnabled(conf: SQLConf): Boolean = Enabled.isOn(conf)
 
+  /** Has this thread plan with Spark's own joins. */
+  private[spark] def disabled[T](conf: SQLConf)(planning: => T): T = {
+    val own = conf.clone()
+    own.setConfString(Enabled.name, "false")
+    SQLConf.withExistingConf(own)(planning)
+  }
+
   private[spark] def areFixesEnabled(conf: SQLConf): Boolean = Fixes.isOn(conf)
 
   private[spark] def tuning(conf: SQLConf): HypercubeConf = HypercubeConf(

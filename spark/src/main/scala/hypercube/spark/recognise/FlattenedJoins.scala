@@ -152,7 +152,10 @@ object FlattenedJoins extends PredicateHelper {
   }
 
   /** Whether it raises no error on any row, and so needs no other condition before it. */
-  def cannotFail(expression: Expression): Boolean = !expression.exists {
+  def cannotFail(expression: Expression): Boolean = !expression.exists(mayRaise)
+
+  /** Whether one operator may raise an error, given that its operands do not. */
+  private[recognise] def mayRaise(operator: Expression): Boolean = operator match {
     case _: Attribute | _: Literal | _: BinaryComparison | _: And | _: Or | _: Not | _: IsNull | _: IsNotNull => false
     case _: BoundReference | _: Alias | _: In | _: InSet | _: StringPredicate | _: GetDateField => false
     case _: Coalesce | _: Least | _: Greatest => false

@@ -18,6 +18,7 @@ private object NeededColumns {
         case Aggregate(keys, columns, _, _) => AttributeSet(keys) ++ read(columns)
         case _: Union => read(child.output)
         case _: Filter | _: Join | _: Sort | _: Window | _: GlobalLimit | _: LocalLimit => needed ++ plan.references
+        case _: SubqueryAlias | _: View => needed
         case _ => child.outputSet
       }
       below(child, ofChild)

@@ -10,6 +10,7 @@ import hypercube.spark.recognise.{
   Materialized,
   OptimizerBarrier,
   PlanEquivalence,
+  ReadersGuards,
   SharedSubplan,
   SubplanCopy
 }
@@ -47,7 +48,8 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
     plan.collectFirst { case cte: CTERelationDef if PlanInternals.isSelfContained(cte.child) => cte } match {
       case None => plan
       case Some(cte) =>
-        val shared = new SharedSubplan(session, cte.child)
+        val wanted = ReadersGuards.entering(filtersOn(cte, plan)).reduceOption(And)
+        val shared = new SharedSubplan(session, wanted.foldRight(cte.child)(Filter))
         share(plan.transformUpWithSubqueries {
           case reference: CTERelationRef if reference.cteId == cte.id => Materialized(reference.output, shared)
           case OptimizerBarrier(rows @ PhysicalOperation(_, _, _: Materialized)) => rows
@@ -55,6 +57,19 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
           case whole: WithCTE => whole.copy(cteDefs = whole.cteDefs.filter(_.id != cte.id))
         })
     }
+  }
+
+  /** The filters that a barrier has kept out of the WITH, for each of its readers, in terms of its own columns. */
+  private def filtersOn(cte: CTERelationDef, plan: LogicalPlan): Seq[Seq[Expression]] = plan match {
+    case PhysicalOperation(_, filters, OptimizerBarrier(PhysicalOperation(_, _, use: CTERelationRef)))
+        if use.cteId == cte.id =>
+      val columns = AttributeMap(use.output.zip(cte.output))
+      val own = filters
+        .filter(_.references.subsetOf(use.outputSet))
+        .map(_.transform { case column: Attribute => columns.getOrElse(column, column) })
+      own +: plan.flatMap(_.subqueries).flatMap(filtersOn(cte, _))
+    case use: CTERelationRef if use.cteId == cte.id => Seq(Nil)
+    case _ => (plan.children ++ plan.subqueries).flatMap(filtersOn(cte, _))
   }
 
   /** If the copies of an inlined WITH are still alike, Spark may broadcast the first and reuse it for the others. */

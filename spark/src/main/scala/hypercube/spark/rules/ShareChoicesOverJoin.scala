@@ -3,7 +3,14 @@ package hypercube.spark.rules
 import scala.collection.mutable
 import scala.util.Try
 
-import hypercube.spark.recognise.{CubeJoin, FallbackPolicy, OptimizerBarrier, PlanEquivalence, Repeatability}
+import hypercube.spark.recognise.{
+  CubeJoin,
+  FallbackPolicy,
+  OptimizerBarrier,
+  PlanEquivalence,
+  ReadersGuards,
+  Repeatability
+}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.optimizer.{InlineCTE, ReorderJoin}
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -11,7 +18,6 @@ import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.trees.TreePattern.{CTE, INNER_LIKE_JOIN, LATERAL_JOIN}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.hypercube.PlanInternals
-import org.apache.spark.sql.types.StringType
 
 /**
  * Makes a WITH, a view or a DataFrame that is used twice make its arbitrary choices over a block only once.
@@ -27,24 +33,25 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
     if (!RecogniseMultiJoins.appliesTo(plan) || !hasAJoin(plan) || !stepsOf(plan).exists(chooses)) plan
     else {
       val whole = inlined(plan)
-      val guarded = repeatedIn(whole)(mayNeedAGuard)
-      val rest = if (guarded.isEmpty) whole else leavingToSpark(whole, guarded)
-      val shared = repeatedIn(rest)(!mayNeedAGuard(_))
+      val repeated = repeatedIn(whole)
+      lazy val areNested = repeated.values.exists(step => choices(step).tail.map(key).exists(repeated.contains))
+      val guarded = repeated.filter { case (_, step) => mayNeedAGuard(whole, step, filtersEnter = !areNested) }.keySet
+      val rest = if (guarded.isEmpty) whole else replacing(whole, guarded)(leftToSpark)
+      val shared = (if (guarded.isEmpty) repeated else repeatedIn(rest)).keySet
       if (shared.nonEmpty) definingAtLowest(rest, shared) else if (guarded.nonEmpty) rest else plan
     }
 
-  /** The keys of the steps that meet the condition, choose over a block, and are there more than once. */
-  private def repeatedIn(plan: LogicalPlan)(condition: LogicalPlan => Boolean): Set[Any] = choices(plan)
-    .filter(condition)
-    .groupBy(key)
-    .collect { case (key, Seq(step, _, _*)) if choosesOverABlock(step) => key }
-    .toSet
+  /** One use of each step that chooses over a block and is there more than once, by its key. */
+  private def repeatedIn(plan: LogicalPlan): Map[Any, LogicalPlan] =
+    choices(plan).groupBy(key).collect { case (key, Seq(step, _, _*)) if choosesOverABlock(step) => key -> step }
 
   /** Spark does not reorder joins that are marked, so they are first put in an order without needless products. */
-  private def leavingToSpark(plan: LogicalPlan, steps: Set[Any]): LogicalPlan =
+  private def leftToSpark(step: LogicalPlan): LogicalPlan = FallbackPolicy.keepingOrderOfRows(ReorderJoin(step))
+
+  private def replacing(plan: LogicalPlan, steps: Set[Any])(change: LogicalPlan => LogicalPlan): LogicalPlan =
     if (PlanInternals.isCached(session, plan)) plan
-    else if (isShareable(plan) && steps(key(plan))) FallbackPolicy.keepingOrderOfRows(ReorderJoin(plan))
-    else mapBelow(plan)(leavingToSpark(_, steps))
+    else if (isShareable(plan) && steps(key(plan))) change(plan)
+    else mapBelow(plan)(replacing(_, steps)(change))
 
   /** Shows each use of a WITH that Spark would inline. */
   private def inlined(plan: LogicalPlan): LogicalPlan = {
@@ -66,7 +73,10 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
     }
   }
 
-  /** Spark pushes the readers' filters into the WITH and applies them again above. A barrier holds back any that draws. */
+  /**
+   * A barrier keeps Spark from pushing a reader's filters into the WITH. It would apply one that draws twice, and it may
+   * mix up the columns as it pushes. [[MaterializeCopiedSubplans]] pushes them instead.
+   */
   private def defining(plan: LogicalPlan, repeated: Set[Any]): LogicalPlan = {
     val definitions = mutable.LinkedHashMap.empty[Any, CTERelationDef]
     def named(part: LogicalPlan): LogicalPlan =
@@ -77,8 +87,7 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
           val body = mapBelow(part)(named)
           definitions(key(part)) = CTERelationDef(neverInlined(body), id = -1L - definitions.size)
         }
-        val reader = CTERelationRef(definitions(key(part)).id, _resolved = true, part.output, isStreaming = false)
-        if (plan.deterministic) reader else OptimizerBarrier(reader)
+        OptimizerBarrier(CTERelationRef(definitions(key(part)).id, _resolved = true, part.output, isStreaming = false))
       }
     val body = named(plan)
     if (definitions.isEmpty) plan else WithCTE(body, definitions.values.toSeq)
@@ -121,18 +130,13 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
     case _ => false
   }
 
-  /**
-   * Spark tests a reader's filter on a group's keys before it computes the group. Computed for all its readers, such a step
-   * might divide by zero in a group that none of them wants. These are the errors that queries commonly guard against.
-   */
-  private def mayNeedAGuard(step: LogicalPlan): Boolean =
-    worksByGroup(step) && !isDraw(step) && stepsOf(step).exists(_.expressions.exists(_.exists {
-      case constant if constant.foldable => false
-      case division: DivModLike => !division.right.foldable
-      case cast: Cast => cast.child.dataType.isInstanceOf[StringType] && !cast.dataType.isInstanceOf[StringType]
-      case _: GetArrayItem | _: ElementAt | _: ToTimestamp | _: RaiseError | _: UserDefinedExpression => true
-      case _ => false
-    }))
+  /** If Spark cannot optimise the query without the step, nothing is known of its readers. */
+  private def mayNeedAGuard(plan: LogicalPlan, step: LogicalPlan, filtersEnter: Boolean): Boolean =
+    worksByGroup(step) && !isDraw(step) && {
+      val (guards, query) = (new ReadersGuards(step), plan.find(!_.isInstanceOf[Command]).getOrElse(plan))
+      Try(guards.readersIn(session)(replacing(query, Set(key(step)))))
+        .fold(_ => true, guards.areNeeded(_, filtersEnter))
+    }
 
   private def isDraw(step: LogicalPlan): Boolean = !step.expressions.forall(_.deterministic)
 
@@ -163,4 +167,18 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
     node.mapChildren(change).transformExpressions { case subquery: SubqueryExpression =>
       subquery.withNewPlan(change(subquery.plan))
     }
+}
+
+/**
+ * Lifts the WITH of [[ShareChoicesOverJoin]], once the cache has been consulted. Spark pushes no condition through a WITH,
+ * and no block spans one, so below a WHERE it would leave the readers' join a Cartesian product.
+ */
+private[spark] object LiftSharedChoices extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUpWithPruning(_.containsPattern(CTE)) {
+    case step @ (_: Filter | _: Project | _: Join | _: Union | _: Aggregate | _: Window | _: Generate | _: Sort) =>
+      step.children.collectFirst { case whole: WithCTE if whole.cteDefs.forall(_.id < 0) => whole }.fold(step) {
+        whole =>
+          whole.copy(plan = step.mapChildren(child => if (child eq whole) whole.plan else child))
+      }
+  }
 }
