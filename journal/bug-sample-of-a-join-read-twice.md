@@ -10,5 +10,6 @@ A wider rule was [once withdrawn](meeting-spark.md) for four faults, and this on
 the guard of an error in a grouping or window, its joins are left to Spark instead. The first form of this fix had [bugs of its own](bug-shared-choices-break-good-queries.md).
 
 **Test.** `RepeatedChoicesTest.aChoiceOverAJoinIsMadeOnceForAllItsReaders` and `aFloatingSumOverAJoinEqualsItsOwnMaximum`. All five cases gave wrong answers.
+A second reader found wrong answers for three more, which are now cases too: a `ROLLUP`, whose uses did not look alike, and an `OFFSET` or a sample of sorted rows.
 
 **Cost.** The step's rows are stored on two executors, and its join runs once and not twice. Joins that are left to Spark take several rounds, and the plan says why.

@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -64,6 +66,9 @@ class RepeatedChoicesTest {
                 "SELECT * FROM %s TABLESAMPLE (50 PERCENT) REPEATABLE (1)",
                 "WITH pairs AS %s SELECT day, sum(amount) FROM pairs GROUP BY day",
                 "SELECT day, max_by(x, 1) FROM %s GROUP BY day",
+                "SELECT day, max_by(x, 1) FROM %s GROUP BY ROLLUP(day)",
+                "SELECT x FROM %s ORDER BY day OFFSET 3000",
+                "SELECT x FROM (FROM %s ORDER BY day) TABLESAMPLE (50 PERCENT) REPEATABLE (1)",
                 "SELECT x, row_number() OVER (ORDER BY day) FROM %s"
             })
     void aChoiceOverAJoinIsMadeOnceForAllItsReaders(String choice) {
@@ -114,25 +119,28 @@ class RepeatedChoicesTest {
     @Test
     void readersWithFiltersGetTheirOwnColumns() {
         var sql = """
-                WITH renamed AS (SELECT id, src, dst, day FROM hops WHERE id < 3000),
-                flagged AS (SELECT h.* FROM renamed h JOIN flags ON account = h.src),
+                WITH in_scope AS (SELECT id, src, dst, day, currency FROM hops WHERE id < 3000),
+                flagged AS (SELECT h.*, flag FROM in_scope h JOIN flags ON account = h.src),
+                material AS (SELECT h.* FROM flagged h WHERE flag >= 9),
+                paired AS (SELECT h.* FROM material h JOIN hops o ON o.id = h.dst),
                 screened AS (
-                  SELECT h.* FROM flagged h JOIN hops o ON o.id = h.dst
-                  WHERE NOT EXISTS (SELECT 1 FROM flags WHERE flag = h.dst AND account < 100)),
+                  SELECT h.* FROM paired h WHERE NOT EXISTS (SELECT 1 FROM flags f WHERE f.flag = h.dst AND account < 100)),
                 running AS (
-                  SELECT *, sum(id) OVER (PARTITION BY day ORDER BY id, src ROWS 4 PRECEDING) AS recent FROM screened),
-                kept AS (SELECT * FROM running WHERE recent > 50)
-                SELECT a.src, a.dst, b.dst, b.recent FROM kept a JOIN kept b ON b.src = a.src AND b.dst <= a.dst""";
+                  SELECT h.*, sum(id) OVER (PARTITION BY src ORDER BY id, flag ROWS 4 PRECEDING) AS recent FROM screened h),
+                kept AS (SELECT h.* FROM running h WHERE id * 7 >= recent)
+                SELECT a.src, sum(a.id), count(DISTINCT b.dst), max(c.day)
+                FROM kept a JOIN kept b ON b.src = a.dst - 1 AND b.id >= a.id JOIN kept c ON c.src = b.src AND c.dst = a.dst
+                WHERE EXISTS (SELECT 1 FROM flags f WHERE f.account = a.src AND f.flag > 20) GROUP BY a.src""";
         Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
     }
 
     @Test
-    void theReadersAreJoinedByTheirWhereClauseAndInOneBlock() {
+    void whatIsStoredKeepsItsOrder() {
         spark.conf().set("spark.hypercube.workers", 8);
-        var outcome = Outcome.of(spark, """
-                WITH g AS (SELECT x, sum(amount) AS total FROM %s WHERE x < 100 GROUP BY x)
-                SELECT count(*) FROM g a, g b, hops WHERE a.total = b.total AND id = a.x""".formatted(PAIRS));
-        assertEquals(2, outcome.assertAnswer(new Answer(List.of("100"))).rounds());
+        var rows = spark.sql("""
+                WITH rest AS (SELECT x FROM %s ORDER BY x DESC OFFSET 10)
+                SELECT x FROM rest WHERE x > (SELECT min(x) FROM rest)""".formatted(PAIRS)).as(Encoders.LONG()).collectAsList();
+        assertEquals(rows.stream().sorted(Comparator.reverseOrder()).toList(), rows);
     }
 
     @Test

@@ -41,9 +41,18 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
       if (shared.nonEmpty) definingAtLowest(rest, shared) else if (guarded.nonEmpty) rest else plan
     }
 
-  /** One use of each step that chooses over a block and is there more than once, by its key. */
-  private def repeatedIn(plan: LogicalPlan): Map[Any, LogicalPlan] =
-    choices(plan).groupBy(key).collect { case (key, Seq(step, _, _*)) if choosesOverABlock(step) => key -> step }
+  /** One use of each step that chooses over a block and is read more than once, by its key. A shared step reads its parts once. */
+  private def repeatedIn(plan: LogicalPlan): Map[Any, LogicalPlan] = {
+    val copied =
+      choices(plan).groupBy(key).collect { case (key, Seq(step, _, _*)) if choosesOverABlock(step) => key -> step }
+    val (seen, repeated) = (mutable.Set.empty[Any], mutable.Set.empty[Any])
+    def visit(part: LogicalPlan): Unit = Option.when(isShareable(part))(key(part)).filter(copied.contains) match {
+      case Some(known) if !seen.add(known) => repeated += known
+      case _ => (part.children ++ part.subqueries).foreach(visit)
+    }
+    if (copied.nonEmpty) visit(plan)
+    copied.filter { case (key, _) => repeated(key) }
+  }
 
   /** Spark does not reorder joins that are marked, so they are first put in an order without needless products. */
   private def leftToSpark(step: LogicalPlan): LogicalPlan = FallbackPolicy.keepingOrderOfRows(ReorderJoin(step))
@@ -106,10 +115,17 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
   /** Equal for the uses of one step. Each use of a WITH numbers its definitions anew, and is inlined under aliases of its own. */
   private def key(step: LogicalPlan): Any = {
     val ids = step.collectWithSubqueries { case cte: CTERelationDef => cte.id }.distinct.sorted
-    PlanEquivalence.key(MarkCopiedSubplans.normalised(step).transformUpWithSubqueries {
+    PlanEquivalence.key(MarkCopiedSubplans.normalised(withNewColumnsForRollups(step)).transformUpWithSubqueries {
       case cte: CTERelationDef => cte.copy(id = ids.indexOf(cte.id).toLong)
       case use: CTERelationRef => use.copy(cteId = ids.indexOf(use.cteId).toLong)
     })
+  }
+
+  /** In the first use of a ROLLUP its columns have the ids of its input's, and in the others they do not. */
+  private def withNewColumnsForRollups(step: LogicalPlan): LogicalPlan = step.transformUpWithNewOutput {
+    case rollup: Expand =>
+      val columns = rollup.output.map(_.newInstance())
+      rollup.copy(output = columns) -> rollup.output.zip(columns)
   }
 
   /** A step that reads a WITH is shared along with it. */
@@ -120,9 +136,12 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
     hasAJoin(step) && hasAChoice && canBeStored && !drawsForItself
   }
 
-  private def chooses(step: LogicalPlan): Boolean = step match {
+  private def chooses(step: LogicalPlan): Boolean =
+    picksRows(step) || isDraw(step) || worksByGroup(step) && Repeatability.mayVary(step)
+
+  private def picksRows(step: LogicalPlan): Boolean = step match {
     case _: Sample | _: GlobalLimit | _: Offset => true
-    case _ => isDraw(step) || worksByGroup(step) && Repeatability.mayVary(step)
+    case _ => false
   }
 
   private def worksByGroup(step: LogicalPlan): Boolean = step match {
@@ -148,11 +167,11 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
 
   /**
    * Only the optimised plan shows whether a join becomes a block. Sorted rows have an order, which a WITH would lose,
-   * unless a LIMIT has gathered them in one partition.
+   * unless a LIMIT or an OFFSET has gathered them in one partition. Spark keeps no order through a sample.
    */
   private def choosesOverABlock(step: LogicalPlan): Boolean =
     Try(PlanInternals.resume(session, step).optimizedPlan).toOption.exists { optimised =>
-      (step.isInstanceOf[GlobalLimit] || !isSorted(optimised)) &&
+      (picksRows(step) || !isSorted(optimised)) &&
       optimised.exists(node => chooses(node) && node.exists(_.isInstanceOf[CubeJoin]))
     }
 
@@ -171,7 +190,7 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
 
 /**
  * Lifts the WITH of [[ShareChoicesOverJoin]], once the cache has been consulted. Spark pushes no condition through a WITH,
- * and no block spans one, so below a WHERE it would leave the readers' join a Cartesian product.
+ * so below a WHERE it would keep the readers from their filters.
  */
 private[spark] object LiftSharedChoices extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUpWithPruning(_.containsPattern(CTE)) {
