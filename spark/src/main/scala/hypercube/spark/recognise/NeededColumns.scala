@@ -17,7 +17,8 @@ private object NeededColumns {
         case Project(columns, _) => read(columns)
         case Aggregate(keys, columns, _, _) => AttributeSet(keys) ++ read(columns)
         case _: Union => read(child.output)
-        case _: Filter | _: Join | _: Sort | _: Window | _: GlobalLimit | _: LocalLimit => needed ++ plan.references
+        case window: Window => needed ++ AttributeSet(window.windowExpressions.filter(needed.contains))
+        case _: Filter | _: Join | _: Sort | _: GlobalLimit | _: LocalLimit => needed ++ plan.references
         case _: SubqueryAlias | _: View => needed
         case _ => child.outputSet
       }
