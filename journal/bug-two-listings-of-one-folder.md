@@ -8,4 +8,7 @@
 
 **Test.** `ActionsTest.twoListingsOfOneFolderAreTwoInputs`, for both of Spark's interfaces to files. Both counted 9 without the fix.
 
+**A second reader** found that Spark's own reuse of exchanges confuses them too, without any join. `KeepListingsApart` mends that, and
+`SparkFixesTest.twoListingsOfOneFolderShareNoResult` counted 10 and 10 without it.
+
 **Cost.** Comparing two inputs takes time in proportion to their files. The store's tables are not affected.

@@ -22,6 +22,7 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPlanNormalizationRule(session => new KeepSubqueriesAboveLimit(session.asInstanceOf[SparkSession]))
     extensions.injectOptimizerRule(_ => KeepFloatingPointOrder)
     extensions.injectPreCBORule(_ => HideRowCountOfOffset)
+    extensions.injectPreCBORule(_ => KeepListingsApart)
     extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)
     val everywhere = (_: SparkPlan) => HypercubeSettings.areFixesEnabled(SQLConf.get)
     Seq(

@@ -26,21 +26,27 @@ private[spark] object PlanEquivalence {
   def holds(one: LogicalPlan, other: LogicalPlan): Boolean =
     (one eq other) || one.deterministic && key(one) == key(other)
 
-  private def files(plan: LogicalPlan): Seq[Any] = {
-    def source(node: LogicalPlan): Any = node match {
+  /** What a scan of a folder has found there. */
+  def listing(node: LogicalPlan): Option[PartitioningAwareFileIndex] = {
+    val source = node match {
       case table: LogicalRelation => table.relation
       case table: DataSourceV2Relation => table.table
       case scan: DataSourceV2ScanRelation => scan.relation.table
       case _ => ()
     }
-    val indexes = plan.collectWithSubqueries { case node => source(node) }.collect {
-      case relation: HadoopFsRelation => relation.location
-      case table: FileTable => table.fileIndex
-    }
-    indexes.collect { case listing: PartitioningAwareFileIndex =>
-      listing.allFiles().map(file => (file.getPath, file.getLen, file.getModificationTime)).toSet
-    }
+    Some(source)
+      .collect {
+        case relation: HadoopFsRelation => relation.location
+        case table: FileTable => table.fileIndex
+      }
+      .collect { case index: PartitioningAwareFileIndex => index }
   }
+
+  /** Equal for listings that have found the same files. */
+  def key(listing: PartitioningAwareFileIndex): Any =
+    listing.allFiles().map(file => (file.getPath, file.getLen, file.getModificationTime)).toSet
+
+  private def files(plan: LogicalPlan): Seq[Any] = plan.collectWithSubqueries(Function.unlift(listing)).map(key(_))
 
   /** Constants are taken as text, since Spark's 0.0 and -0.0 are equal. */
   private def operands(expression: Expression, name: ExprId => Any): Seq[Any] = expression.collect {
