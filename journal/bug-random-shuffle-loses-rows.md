@@ -17,5 +17,10 @@ nothing had changed.
 `SparkFixesTest.whatIsShuffledDoesNotDependOnTheOrderInWhichRowsArrive` and `onlyShufflesThatMayComeOutOtherwiseHaveChecksums` have the
 other cases.
 
-**Cost.** Such rows are sorted, so a seeded `rand()` or sample between two shuffles has other values than in stock Spark. A query with
-checksums may fail after a loss, with Spark's message about indeterminate output. `ORDER BY` a sum of doubles is such a query.
+**A second reader** found three faults in that. With checksums alone, one lost executor failed `ORDER BY` a sum of doubles. A key that was looked up by a join on
+`any_value` had no checksums, and 200,000 ids came out as 188,643. And the new sort renumbered sorted rows that had been coalesced. So the input of a shuffle with
+checksums is now stored on two executors (`StoredMapInputRdd`), a join or a top-N passes on that its key may vary, and rows in a hidden order, an RDD's among them,
+are stored and not sorted. The tests are `ArbitraryChoicesTest.soDoResultsWhosePlaceDependsOnTheOrderOfAnAggregatesRows` and `SparkFixesTest.soAreRowsWhoseOrderIsHidden`.
+
+**Cost.** Such rows are sorted, so a seeded `rand()` or sample between two shuffles has other values than in stock Spark. On a cluster, the input of a shuffle with
+checksums is also written to two disks, and those copies are in no estimate. If both are lost, the query may fail with `WORKERS_LOST`.

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.api.java.UDF1;
@@ -221,13 +223,44 @@ class ArbitraryChoicesTest {
                 FROM (SELECT /*+ REPARTITION(64, salt) */ * FROM (%s))""".formatted(salted));
     }
 
-    private static void assertEachIdOnceThoughAnExecutorDies(String ids) {
-        var fuse = folder.resolve("blown-" + ids.hashCode()).toString();
+    /** The executor dies when some reducers have given their results, so Spark cannot run them all again. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id % 200000 AS id, sum(1 / (id + 1)) AS total FROM range(0, 1600000, 1, 8) GROUP BY 1 ORDER BY total",
+                "SELECT /*+ REPARTITION(64, name), BROADCAST(n) */ id, name"
+                        + " FROM (SELECT id % 200000 AS id, any_value(id DIV 200000) AS part FROM range(0, 1600000, 1, 8) GROUP BY 1)"
+                        + " LEFT JOIN (SELECT id DIV 99 AS part, id % 99 AS rest, id AS name FROM range(792)) n USING (part)"
+                        + " WHERE coalesce(rest, 0) = id % 99"
+            })
+    void soDoResultsWhosePlaceDependsOnTheOrderOfAnAggregatesRows(String rows) {
+        var fuse = defineCrashOnce(rows);
+        var ids = spark.sql("SELECT if(spark_partition_id() < 40, id, crash_once(id)) FROM (%s)".formatted(rows));
+        spark.conf().set("spark.sql.shuffle.partitions", 64);
+        try {
+            var found = ids.as(Encoders.LONG()).collectAsList();
+            assertEquals(
+                    List.of(200_000, 200_000),
+                    List.of(found.size(), Set.copyOf(found).size()));
+        } finally {
+            spark.conf().set("spark.sql.shuffle.partitions", LocalSpark.CORES);
+        }
+        assertTrue(fuse.exists(), "an executor died");
+    }
+
+    /** Returns the file that the function leaves when it kills its executor. */
+    private static File defineCrashOnce(String query) {
+        var fuse = folder.resolve("blown-" + query.hashCode()).toFile();
         UDF1<Long, Long> crashOnce = value -> {
-            if (new File(fuse).createNewFile()) Runtime.getRuntime().halt(1);
+            if (fuse.createNewFile()) Runtime.getRuntime().halt(1);
             return value;
         };
         spark.udf().register("crash_once", udf(crashOnce, DataTypes.LongType).asNondeterministic());
+        return fuse;
+    }
+
+    private static void assertEachIdOnceThoughAnExecutorDies(String ids) {
+        var fuse = defineCrashOnce(ids);
         spark.conf().set("spark.hypercube.workers", 32);
         spark.conf().set("spark.hypercube.slices", 4);
         try {
@@ -237,6 +270,6 @@ class ArbitraryChoicesTest {
             spark.conf().unset("spark.hypercube.workers");
             spark.conf().unset("spark.hypercube.slices");
         }
-        assertTrue(new File(fuse).exists(), "an executor died");
+        assertTrue(fuse.exists(), "an executor died");
     }
 }

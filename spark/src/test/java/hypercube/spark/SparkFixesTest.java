@@ -1,16 +1,21 @@
 package hypercube.spark;
 
+import static org.apache.spark.sql.functions.col;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec;
+import org.apache.spark.sql.hypercube.ChecksummedShuffleExec;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -102,6 +107,8 @@ class SparkFixesTest {
             true;  SELECT v, count(*) FROM (SELECT any_value(id) + 1 AS v FROM range(0, 99, 1, 2) GROUP BY id % 7) GROUP BY v
             true;  SELECT id % 7, sum(id / 3) AS total FROM range(0, 99, 1, 2) GROUP BY 1 ORDER BY total
             true;  SELECT DISTINCT * FROM (SELECT 1 UNION ALL SELECT explode(slice(collect_list(id), 1, 3)) FROM range(0, 99, 1, 2))
+            true;  SELECT /*+ REPARTITION(3, k) */ * FROM (SELECT id % 7 AS k, sum(id / 3) FROM range(0, 99, 1, 2) GROUP BY k ORDER BY 2 LIMIT 3)
+            false; SELECT id % 7, sum(id / 3) FROM range(0, 99, 1, 2) WHERE id IN (SELECT id FROM range(0, 99, 1, 2) LIMIT 9) GROUP BY 1
             false; SELECT id % 7 AS k, sum(id / 3), any_value(id) FROM range(0, 99, 1, 2) GROUP BY k ORDER BY k
             false; SELECT id % 7, sum(id) AS total FROM range(0, 99, 1, 2) GROUP BY 1 ORDER BY total, rand()
             """)
@@ -122,6 +129,48 @@ class SparkFixesTest {
         assertEquals(
                 new Answer(List.of("8 | 1", "9 | 0")),
                 Answer.of(fixed.sql(query)).sorted());
+    }
+
+    /** The plan does not tell of these orders. No sort may spoil them, so the next shuffle has to keep its rows. */
+    @ParameterizedTest
+    @ValueSource(strings = {"coalesced", "cached", "an RDD"})
+    void soAreRowsWhoseOrderIsHidden(String how) {
+        fixed.conf().set("spark.sql.adaptive.enabled", false);
+        fixed.conf().set("spark.sql.shuffle.partitions", 1);
+        var sorted = fixed.sql("SELECT 2 - id AS name FROM range(0, 3, 1, 2) ORDER BY id * id");
+        var rows = switch (how) {
+            case "coalesced" -> sorted.coalesce(1);
+            case "cached" -> sorted.cache();
+            default -> fixed.createDataFrame(sorted.javaRDD(), sorted.schema());
+        };
+        try {
+            var numbered = rows.selectExpr("name", "monotonically_increasing_id() AS n")
+                    .repartition(3, col("n"));
+            assertEquals(
+                    new Answer(List.of("0 | 2", "1 | 1", "2 | 0")),
+                    Answer.of(numbered).sorted());
+            assertTrue(numbered.queryExecution().executedPlan().exists(ChecksummedShuffleExec.class::isInstance));
+        } finally {
+            rows.unpersist();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"parquet", ""})
+    void twoListingsOfOneFolderShareNoResult(String firstApiSources, @TempDir Path folder) {
+        fixed.conf().set("spark.sql.sources.useV1SourceList", firstApiSources);
+        for (var view : List.of("earlier", "later")) {
+            fixed.range(10).write().mode("append").parquet(folder.toString());
+            fixed.read().parquet(folder.toString()).createOrReplaceTempView(view);
+            fixed.table(view).count();
+        }
+        assertEquals(
+                new Answer(List.of("10", "20")),
+                Answer.of(fixed.sql("SELECT count(*) FROM earlier UNION ALL SELECT count(*) FROM later"))
+                        .sorted());
+        assertEquals(
+                new Answer(List.of("10 | 20")),
+                Answer.of(fixed.sql("SELECT (SELECT count(*) FROM earlier), (SELECT count(id) FROM later)")));
     }
 
     @Test

@@ -7,16 +7,19 @@ import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.plans.physical.RoundRobinPartitioning
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution._
-import org.apache.spark.sql.execution.adaptive.QueryStageExec
-import org.apache.spark.sql.execution.exchange.{ReusedExchangeExec, ShuffleExchangeExec}
+import org.apache.spark.sql.execution.adaptive.{AdaptiveSparkPlanExec, QueryStageExec}
+import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ReusedExchangeExec, ShuffleExchangeExec}
+import org.apache.spark.sql.execution.joins.BaseJoinExec
+import org.apache.spark.sql.execution.python.EvalPythonExec
 import org.apache.spark.sql.hypercube.ChecksummedShuffleExec
 import org.apache.spark.sql.types.DoubleType
 
 /**
- * Has Spark notice if a lost map output is made again with other rows, where no sort could prevent that: above a user's
- * function that is not deterministic, above a LIMIT that keeps whichever rows come first, and where an aggregate that
- * depends on the order of its rows picks the reducer. Spark then runs all the reducers again, or fails the query if some
- * have already given their results.
+ * Guards the shuffles whose lost map outputs might be made again with other rows, where no sort could prevent that: above
+ * a user's function that is not deterministic, a LIMIT that keeps whichever rows come first, or values that are drawn for
+ * rows in a hidden order, and where an aggregate that depends on the order of its rows picks the reducer. Their input is
+ * stored twice. If both copies are lost and the rows then differ, Spark runs all the reducers again, or fails the query
+ * if some have already given their results.
  *
  * Other shuffles go without, since a partial sum of doubles differs between attempts too, and does no harm.
  *
@@ -30,9 +33,16 @@ private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => 
       ChecksummedShuffleExec.of(exchange)
   }
 
-  private def mayDiffer(rows: SparkPlan): Boolean = PhysicalPlans.reads(rows) {
+  /** The driver keeps a broadcast, so what lies below one is never computed again. */
+  private def mayDiffer(rows: SparkPlan): Boolean = rows match {
     case _: GlobalLimitExec | _: ChecksummedShuffleExec => true
-    case operator => operator.expressions.exists(_.exists(isUnrepeatable))
+    case _: BroadcastExchangeLike => false
+    case stage: QueryStageExec => mayDiffer(stage.plan)
+    case adaptive: AdaptiveSparkPlanExec => mayDiffer(adaptive.executedPlan)
+    case reused: ReusedExchangeExec => mayDiffer(reused.child)
+    case _ =>
+      rows.expressions.exists(_.exists(isUnrepeatable)) || SortBeforeRandomValues.cannotMend(rows) ||
+      rows.children.exists(mayDiffer)
   }
 
   /** The others give the same in every attempt at a task, once [[SortBeforeRandomValues]] has sorted its rows. */
@@ -52,13 +62,14 @@ private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => 
     keys.nonEmpty && keys.intersect(unsteadyColumns(exchange.child)).nonEmpty
   }
 
-  /** The columns that are computed from an aggregate such as `any_value` or a sum of doubles. */
+  /** The columns that are computed from, or whose rows are matched or picked by, an aggregate such as `any_value` or a sum of doubles. */
   private def unsteadyColumns(plan: SparkPlan): AttributeSet = {
     def byPosition(inputs: Seq[SparkPlan]) = AttributeSet(inputs.flatMap { input =>
       val unsteady = unsteadyColumns(input)
       plan.output.zip(input.output).collect { case (own, read) if unsteady.contains(read) => own }
     })
     plan match {
+      case _: BroadcastExchangeLike => AttributeSet.empty
       case stage: QueryStageExec => byPosition(Seq(stage.plan))
       case reused: ReusedExchangeExec => byPosition(Seq(reused.child))
       case _: UnionExec | _: ShardUnionExec => byPosition(plan.children)
@@ -69,6 +80,9 @@ private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => 
         val read = AttributeSet(results ++ plan.children.flatMap(unsteadyColumns))
         def isTainted(value: Expression) = value.references.exists(read.contains) || value.exists(isUnsteady)
         read ++ AttributeSet(plan match {
+          case _: BaseJoinExec | _: TakeOrderedAndProjectExec | _: EvalPythonExec
+              if plan.expressions.exists(isTainted) =>
+            plan.output
           case generate: GenerateExec if isTainted(generate.generator) => generate.generatorOutput
           case expand: ExpandExec =>
             expand.projections.flatMap(_.zip(expand.output).collect { case (value, own) if isTainted(value) => own })

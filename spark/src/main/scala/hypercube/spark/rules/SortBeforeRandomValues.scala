@@ -2,12 +2,15 @@ package hypercube.spark.rules
 
 import hypercube.spark.recognise.Repeatability
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.Sort
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils.isBinaryStable
 import org.apache.spark.sql.execution._
+import org.apache.spark.sql.execution.adaptive.TableCacheQueryStageExec
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange.{Exchange, ShuffleExchangeExec}
 import org.apache.spark.sql.execution.window.{WindowExecBase, WindowGroupLimitExec}
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types._
 
 /**
@@ -21,6 +24,8 @@ import org.apache.spark.sql.types._
  * @param appliesTo which operators to mend. The join answers for those above it, and the extension of fixes for the others
  */
 private[spark] final class SortBeforeRandomValues(appliesTo: SparkPlan => Boolean) extends Rule[SparkPlan] {
+  import SortBeforeRandomValues._
+
   override def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
     case exchange: ShuffleExchangeExec if exchange.outputPartitioning.numPartitions > 1 => exchange.mapChildren(inStage)
   }
@@ -35,32 +40,15 @@ private[spark] final class SortBeforeRandomValues(appliesTo: SparkPlan => Boolea
     case _ => plan.mapChildren(inStage)
   }
 
-  private def goesByPosition(operator: SparkPlan): Boolean = operator match {
-    case _: SampleExec => true
-    case window: WindowExecBase => !window.windowExpression.forall(Repeatability.ignoresOrder)
-    case top: WindowGroupLimitExec => !Repeatability.ignoresOrder(top.rankLikeFunction)
-    case _ =>
-      operator.expressions.exists(_.exists {
-        case _: ExpressionWithRandomSeed | _: MonotonicallyIncreasingID => true
-        case _ => false
-      })
-  }
-
   /** Whatever order the rows have is kept, also if a projection has dropped its columns, and its ties are broken. */
   private def sorted(rows: SparkPlan): SparkPlan = rows match {
     case _: TakeOrderedAndProjectExec => rows
-    case _ if !mayChangeOrder(rows) => rows
+    case _ if !mayChangeOrder(rows) || hasHiddenOrder(rows) => rows
     case _: ProjectExec if isOrdered(rows) => rows.mapChildren(sorted)
     case sort: SortExec if !sort.global => replacing(sort, sort.copy(sortOrder = withoutTies(sort.sortOrder, sort)))
     case _ =>
       val order = withoutTies(rows.outputOrdering, rows)
       if (order.size == rows.outputOrdering.size) rows else SortExec(order, global = false, rows)
-  }
-
-  private def isOrdered(rows: SparkPlan): Boolean = rows match {
-    case _: TakeOrderedAndProjectExec => true
-    case project: ProjectExec => isOrdered(project.child)
-    case _ => rows.outputOrdering.nonEmpty
   }
 
   private def mayChangeOrder(rows: SparkPlan): Boolean =
@@ -86,5 +74,41 @@ private[spark] final class SortBeforeRandomValues(appliesTo: SparkPlan => Boolea
   private def replacing(old: SparkPlan, changed: SparkPlan): SparkPlan = {
     changed.copyTagsFrom(old)
     changed
+  }
+}
+
+private object SortBeforeRandomValues {
+
+  /** Whether the operator goes by the positions of rows that must not be sorted. */
+  def cannotMend(operator: SparkPlan): Boolean = goesByPosition(operator) && operator.children.exists(hasHiddenOrder)
+
+  private def goesByPosition(operator: SparkPlan): Boolean = operator match {
+    case _: SampleExec => true
+    case window: WindowExecBase => !window.windowExpression.forall(Repeatability.ignoresOrder)
+    case top: WindowGroupLimitExec => !Repeatability.ignoresOrder(top.rankLikeFunction)
+    case _ =>
+      operator.expressions.exists(_.exists {
+        case _: ExpressionWithRandomSeed | _: MonotonicallyIncreasingID => true
+        case _ => false
+      })
+  }
+
+  private def isOrdered(rows: SparkPlan): Boolean = rows match {
+    case _: TakeOrderedAndProjectExec => true
+    case project: ProjectExec => isOrdered(project.child)
+    case _ => rows.outputOrdering.nonEmpty
+  }
+
+  /** Whether the rows may have an order that the plan does not tell, as when sorted partitions have been coalesced. */
+  private def hasHiddenOrder(rows: SparkPlan): Boolean = !isOrdered(rows) && mayHaveBeenSorted(rows)
+
+  private def mayHaveBeenSorted(rows: SparkPlan): Boolean = rows match {
+    case _: SortExec | _: TakeOrderedAndProjectExec => true
+    case _: Exchange => false
+    case scan: RDDScanExec => PlanInternals.isUnordered(scan.rdd)
+    case scan: ExternalRDDScanExec[_] => PlanInternals.isUnordered(scan.rdd)
+    case cache: InMemoryTableScanExec => cache.relation.cacheBuilder.logicalPlan.exists(_.isInstanceOf[Sort])
+    case cache: TableCacheQueryStageExec => mayHaveBeenSorted(cache.plan)
+    case _ => rows.children.exists(mayHaveBeenSorted)
   }
 }

@@ -13,7 +13,7 @@ import org.apache.spark.scheduler.{SparkListener, SparkListenerEvent}
 import org.apache.spark.scheduler.hypercube.{JobInterceptor, SparkJob}
 import org.apache.spark.sql.execution.SQLExecution
 import org.apache.spark.sql.execution.ui.SparkListenerSQLExecutionEnd
-import org.apache.spark.sql.hypercube.SparkSchedulerState
+import org.apache.spark.sql.hypercube.{SparkSchedulerState, StoredMapInputRdd}
 
 /**
  * Finds the [[QueryScope]] that a thread or a job works for, and carries cancellations and failures to it.
@@ -89,6 +89,9 @@ private[spark] final class QueryScopes private (private val context: SparkContex
       scope.map(_.root.lease)
     val holdings = leases.map(_.acquire())
     if (QueryScopes.usesAProgramsCache(job)) scope.foreach(_.root.feedsACache = true)
+    for (query <- scope; stored <- job.rdds.collect { case rdd: StoredMapInputRdd => rdd }) {
+      query.onDiscard(() => stored.discard())
+    }
     id.foreach(jobs(job) = _)
     job.outcome.onComplete { outcome =>
       jobs -= job

@@ -9,7 +9,8 @@ import org.apache.spark.sql.internal.SQLConf
 
 /**
  * Spark's shuffle with its order-independent checksums of map outputs, which a setting would turn on for every shuffle
- * of a session. It is a subclass so that all rules that know Spark's shuffle know this one.
+ * of a session. Its input is stored, so that they differ only if several executors are lost. It is a subclass so that
+ * all rules that know Spark's shuffle know this one.
  */
 final class ChecksummedShuffleExec(
     partitioning: Partitioning,
@@ -19,7 +20,7 @@ final class ChecksummedShuffleExec(
     extends ShuffleExchangeExec(partitioning, rows, cause, partitionBytes) {
 
   @transient override lazy val shuffleDependency: ShuffleDependency[Int, InternalRow, InternalRow] = {
-    val input = inputRDD
+    val input = if (sparkContext.isLocal) inputRDD else new StoredMapInputRdd(inputRDD, child.output.size)
     val serializer = new UnsafeRowSerializer(child.output.size, longMetric("dataSize"))
     val checking = conf.copy(SQLConf.SHUFFLE_CHECKSUM_MISMATCH_FULL_RETRY_ENABLED -> true)
     SQLConf.withExistingConf(checking) {

@@ -1,6 +1,7 @@
 package org.apache.spark.sql.hypercube
 
 import hypercube.spark.recognise.OptimizerBarrier
+import org.apache.spark.rdd.{DeterministicLevel, RDD}
 import org.apache.spark.sql.catalyst.QueryPlanningTracker
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
@@ -43,6 +44,9 @@ object PlanInternals {
     case (same: Attribute, column) if same.exprId == column.exprId => same
     case (value, column) => Alias(value, column.name)(column.exprId)
   }
+
+  /** Whether a partition that is computed again may give its rows in another order. */
+  def isUnordered(rdd: RDD[_]): Boolean = rdd.outputDeterministicLevel != DeterministicLevel.DETERMINATE
 
   private def notCollected(part: LogicalPlan): LogicalPlan =
     if (part.containsAnyPattern(LIMIT, OFFSET)) OptimizerBarrier(part) else part

@@ -124,7 +124,7 @@ object ReplicatedRdd extends Logging {
    * their ports may now belong to another gateway's executors. This asks the driver for them afresh. A peer may be
    * just coming or going, so a copy that fails is tried again for a while. Tells whether one succeeded.
    */
-  private def copyToPeer(blocks: BlockManager, block: RDDBlockId): Boolean = {
+  private[hypercube] def copyToPeer(blocks: BlockManager, block: RDDBlockId): Boolean = {
     val giveUp = LongestRetrying.fromNow
     def hasPeers = blocks.master.getPeers(blocks.blockManagerId).nonEmpty
     @tailrec def attempt(): Boolean =

@@ -1,0 +1,42 @@
+package org.apache.spark.sql.hypercube
+
+import scala.reflect.classTag
+
+import org.apache.spark.{InterruptibleIterator, Partition, SparkEnv, TaskContext}
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow
+import org.apache.spark.storage.{RDDBlockId, StorageLevel}
+
+/**
+ * The rows that a shuffle's map tasks read, kept on the disks of two executors, so that a lost map output is made again
+ * from the same rows.
+ *
+ * Unlike a [[ReplicatedRdd]], it computes a partition again if both copies are lost, and a task that runs twice at once
+ * may leave two versions. The shuffle's checksums must notice either.
+ */
+final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], columns: Int) extends RDD[InternalRow](rows) {
+  context.cleaner.foreach(_.registerRDDForCleanup(this))
+
+  def discard(): Unit = if (!context.isStopped) context.unpersistRDD(id, blocking = false)
+
+  override protected def getPartitions: Array[Partition] = rows.partitions
+
+  override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] = {
+    val (blocks, block) = (SparkEnv.get.blockManager, RDDBlockId(id, partition.index))
+    var isNew = false
+    def computed() = {
+      isNew = true
+      rows.iterator(partition, task).map(_.asInstanceOf[UnsafeRow].copy().getBytes)
+    }
+    val stored = blocks
+      .getOrElseUpdateRDDBlock(task.taskAttemptId(), block, StorageLevel.DISK_ONLY, classTag[Array[Byte]], computed _)
+      .fold(_.data.asInstanceOf[Iterator[Array[Byte]]], identity)
+    if (isNew) ReplicatedRdd.copyToPeer(blocks, block)
+    val row = new UnsafeRow(columns)
+    new InterruptibleIterator(task, stored).map { bytes =>
+      row.pointTo(bytes, bytes.length)
+      row
+    }
+  }
+}
