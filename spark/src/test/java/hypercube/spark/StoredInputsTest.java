@@ -12,6 +12,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.hypercube.SparkSchedulerState;
+import org.apache.spark.storage.RDDBlockId;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -99,6 +100,20 @@ class StoredInputsTest {
         } finally {
             replaceExecutors(2);
         }
+    }
+
+    @Test
+    void theStoredInputOfAShuffleGoesWithItsRequest() throws Exception {
+        var master = spark.sparkContext().env().blockManager().master();
+        int firstRdd = spark.sparkContext().newRddId();
+        Supplier<Boolean> isStored = () -> master.getMatchingBlockIds(
+                        block -> block instanceof RDDBlockId id && id.rddId() > firstRdd, false)
+                .nonEmpty();
+        assertTrue(asARequest(() -> {
+            Answer.of(spark.sql("SELECT id % 7, sum(id / 3) FROM range(0, 99, 1, 2) GROUP BY 1 ORDER BY 2"));
+            return isStored.get();
+        }));
+        Eventually.holds("its blocks are gone", () -> !isStored.get());
     }
 
     private static Answer totals(Dataset<Row> rows) {
