@@ -46,7 +46,7 @@ public record Shell(ShellInterpreter interpreter, FailoverSession gateways, Prog
         var line = new StringBuilder();
         for (int next = script.read(); next >= 0; next = script.read()) {
             line.append((char) next);
-            if (next == '\n') {
+            if (next == '\n' || next == '\r') {
                 break;
             }
         }

@@ -216,7 +216,7 @@ class FailoverTest {
     @Test
     void aScriptKeepsItsCarriageReturnsAndMayHaveAByteOrderMark() throws IOException {
         var client = new Client("");
-        String script = "\uFEFF.mode csv\r\nSELECT hex('a\rb\r\nc') AS h;\r\nquit\r\nSELECT 1;";
+        String script = "\uFEFF.mode json\r.mode csv\r\nSELECT hex('a\rb\r\nc') AS h;\r\nquit\r\nSELECT 1;";
         new Shell(client.interpreter, null, null).follow(new BufferedReader(new StringReader(script)));
         assertEquals("h\n610D620D0A63\n", client.printed);
     }
