@@ -1,9 +1,9 @@
 # The check of the first fixes after the audit
 
-A second reader, who wrote none of the fixes, held the clients' records against [the list of promises](../faults/PROMISES.md). In 116 faults and 3,998 results,
-no load was lost, no result was wrong or partial, and nothing hung. The fixes arrived while the check ran, so each run has only those up to its commit, and none has them all.
+A second reader, who wrote none of the fixes, held the clients' records against [the list of promises](../faults/PROMISES.md). In 132 faults and 4,533 results,
+no load was lost, no result was wrong or partial, and nothing hung. The fixes arrived while the check ran, so each run has only those up to its commit, and only the last has them all.
 
-Each run had five local machines, and shared 8 busy cores with another run. Most were cut short with `--faults` or `--seconds`.
+Each run had five local machines, and most shared 8 busy cores with another run. Most were cut short with `--faults` or `--seconds`.
 
 | Commit | Run | Seed | Transfers | Faults | Loads acknowledged | Results compared | Violations |
 |---|---|--:|--:|--:|--:|--:|---|
@@ -17,8 +17,10 @@ Each run had five local machines, and shared 8 busy cores with another run. Most
 | `19e5eeb` | `expiring` | 41013 | 100,000 | 9 | 35 | 137 | None |
 | `4fd15c9` | `cold` | 41014 | 100,000 | 7 | 20 | 188 | None |
 | `4fd15c9` | `layered` | 41015 | 200,000 | 13 | 12 | 501 | None |
+| `66d6062` | `damaged` | 41016 | 200,000 | 10 | 11 | 436 | None |
+| `4ebf719` | `sessions` | 41017 | 100,000 | 6 | 27 | 99 | None |
 
-The table leaves out the check of the first estimate, which is expected to fail. 95 results broke it. The other violations were new:
+The table leaves out the check of the first estimate, which is expected to fail. 123 results broke it. The other violations were new:
 
 1. A client was cut off from its gateway before it had an estimate. After 5 s the query ran all the same and published at its URL, and the client took that result from the
    next gateway. The answer was right, but no estimate was ever printed (P30, P31).
