@@ -6,7 +6,7 @@ import hypercube.spark.rings.RingsFunction
 import hypercube.spark.rules._
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.hypercube.RebuildLostCaches
+import org.apache.spark.sql.hypercube.{ElasticThreadPools, RebuildLostCaches}
 
 /**
  * Installs the join: `spark.sql.extensions=hypercube.spark.HypercubeExtension`. A query that has no block of inner joins
@@ -14,6 +14,11 @@ import org.apache.spark.sql.hypercube.RebuildLostCaches
  */
 class HypercubeExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
+    // A session builds its checks before its first query, and by then it has its settings.
+    extensions.injectCheckRule { session =>
+      ElasticThreadPools.watch(session.sessionState.conf)
+      _ => ()
+    }
     extensions.injectPlanNormalizationRule(session => new ShareChoicesOverJoin(session.asInstanceOf[SparkSession]))
     extensions.injectOptimizerRule(_ => LiftSharedChoices)
     extensions.injectOptimizerRule(_ => MarkCopiedSubplans)

@@ -52,11 +52,31 @@ class SmallDriverTest {
 
     /** The small join's task stops at its first row. The large one would need all the memory. */
     @Test
-    @KnownIssue(name = "join-waits-for-own-limit", failsWith = "The finished join still counts")
     void aJoinThatWasNotReadToItsEndKeepsNoOtherWaiting() throws Exception {
         var pairs = "FROM range(20000) x JOIN range(20000) y ON x.id % 1000 = y.id % 1000";
         assertTrue(admitsALargeJoinAfter("SELECT count(*) " + pairs));
         assertTrue(admitsALargeJoinAfter("SELECT EXISTS (SELECT 1 " + pairs + ")"), "The finished join still counts");
+    }
+
+    /** No task stops early here. The join's second partition is never asked for. */
+    @Test
+    void aJoinOfWhichOnePartitionWasReadKeepsNoOtherWaiting() throws Exception {
+        spark.conf().set("spark.hypercube.workers", 4);
+        spark.conf().set("spark.hypercube.slices", 2);
+        var large = DriverRuntime.of(spark.sparkContext()).traffic().enter();
+        var admission = new FutureTask<Void>(() -> large.admit(() -> 100L, 100), null);
+        try (var query = Hypercube.scope(spark)) {
+            var pairs = spark.sql(
+                            "SELECT x.id, y.id FROM range(2000) x JOIN range(2000) y ON x.id % 1000 = y.id % 1000")
+                    .javaRDD();
+            assertTrue(pairs.getNumPartitions() > 1);
+            pairs.collectPartitions(new int[] {0});
+            new Thread(admission).start();
+            Eventually.holds("it is admitted", admission::isDone);
+        } finally {
+            admission.cancel(true);
+            large.leave();
+        }
     }
 
     @Test

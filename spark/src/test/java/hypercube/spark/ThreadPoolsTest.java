@@ -3,7 +3,6 @@ package hypercube.spark;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.testing.KnownIssue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -53,7 +52,6 @@ class ThreadPoolsTest {
 
     @ParameterizedTest
     @EnumSource
-    @KnownIssue(name = "thread-pools-deadlock", failsWith = "waits for its own pool")
     void noThreadWaitsForWorkThatNeedsItsOwnPool(Pool pool) throws Exception {
         var spark = LocalSpark.session();
         Snapshots.define(

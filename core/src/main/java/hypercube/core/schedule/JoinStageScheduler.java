@@ -35,6 +35,9 @@ public final class JoinStageScheduler {
 
     private static final long REAP_EVERY_MILLIS = 50;
 
+    /** A join that has had no task for this long is no longer being read. */
+    private static final long DESERTED_MILLIS = 5000;
+
     /** What the host engine knows about the cluster. */
     public interface ClusterView {
         long millis();
@@ -76,6 +79,7 @@ public final class JoinStageScheduler {
     private final Set<TaskAttemptState> stoppedEarly = new HashSet<>();
 
     private long reapedMillis;
+    private long claimedMillis = -1;
 
     public JoinStageScheduler(GridPlan plan, TileTotals totals, SchedulingOptions options, ClusterView cluster) {
         int executors = cluster.executors().size();
@@ -114,6 +118,16 @@ public final class JoinStageScheduler {
         return partitions.uncommitted();
     }
 
+    /**
+     * The open partitions that a reader is still expected to finish. One that stops early, or asks for only some
+     * partitions, leaves the others open for as long as its query lasts.
+     */
+    public synchronized int partitionsInDemand() {
+        int running = partitions.attempts().size() - partitions.dead().size();
+        boolean isDeserted = running == 0 && claimedMillis >= 0 && cluster.millis() - claimedMillis > DESERTED_MILLIS;
+        return Math.min(partitions.uncommitted(), isDeserted || !stoppedEarly.isEmpty() ? running : Integer.MAX_VALUE);
+    }
+
     public synchronized boolean hasUnattendedWork() {
         return stoppedEarly.isEmpty() && !groups.unattended().isEmpty();
     }
@@ -145,6 +159,7 @@ public final class JoinStageScheduler {
      */
     public synchronized SchedulerReply claim(TaskAttempt attempt, Set<Integer> held) {
         speculation.start();
+        claimedMillis = cluster.millis();
         OutputPartition partition = partitions.of(attempt);
         // A committed partition is asked for again after a loss. Count all lost work before consulting the budget.
         if (partition.committed != null && !partitions.attempts().containsKey(attempt)

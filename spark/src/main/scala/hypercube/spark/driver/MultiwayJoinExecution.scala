@@ -99,7 +99,7 @@ private[spark] final class MultiwayJoinExecution(
       place.mapped(() => 0)
       () => {
         progress.enter("join")
-        place.mapped(() => work.joinScheduler.openPartitions)
+        place.mapped(() => work.joinScheduler.partitionsInDemand)
         listener.heldBack(admit(ticket, work))
         joined
       }
@@ -157,7 +157,7 @@ private[spark] final class MultiwayJoinExecution(
     val memories = runtime.memoryForCells.values
     val cellBytes = math.min(work.plan.cellBytes, memories.maxOption.getOrElse(0L))
     val (cells, joinScheduler) = (work.plan.grid.cells.size, work.joinScheduler)
-    ticket.admit(() => cellBytes * math.min(cells, joinScheduler.openPartitions), memories.sum)
+    ticket.admit(() => cellBytes * math.min(cells, joinScheduler.partitionsInDemand), memories.sum)
   }
 
   private def join(ready: Ready, totals: Option[GroupedOutput], onClaim: Long => Unit): RDD[InternalRow] = {
