@@ -11,7 +11,6 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from conftest import ACCOUNTS, ADMIN_TOKEN
-from known_issue import known_issue
 from pyspark.errors import PySparkException
 from pyspark.sql import Window
 from pyspark.sql import functions as F
@@ -146,7 +145,6 @@ def test_a_query_over_the_limit_is_refused_before_its_rows_move(gateway, admin, 
     assert thrifty.sql(TRIANGLES).first().rings == 3 * ACCOUNTS
 
 
-@known_issue("row-limit-bypassed", fails_with="moved over its limit")
 def test_the_limit_holds_for_an_outer_join(gateway, admin, add_user):
     frugal = gateway.connect(add_user("frugal", ", estimated_rows => 10"))
     with contextlib.suppress(PySparkException):

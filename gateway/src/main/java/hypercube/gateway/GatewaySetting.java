@@ -62,7 +62,7 @@ public enum GatewaySetting {
     ANALYST_ROWS(
             "gateway.analyst.estimatedRows",
             "100000000000",
-            "The largest estimate at which an analyst's query still runs, unless given a limit of their own."),
+            "The most rows that an analyst's query may move, unless given a limit of their own."),
     MIN_WORKERS("gateway.minWorkers", "1", "With fewer machines than this, queries and loads wait."),
     WORKER_WAIT("gateway.workerWait", "60s", "How long a query or a load waits for workers before it is refused."),
     QUEUE_WAIT("gateway.queueWait", "5m", "How long a query waits for its turn before it is refused."),

@@ -25,7 +25,9 @@ final case class BroadcastInputExec(child: SparkPlan)(@transient private val blo
   override def output: Seq[Attribute] = child.output
 
   override protected def doExecute(): RDD[InternalRow] =
-    PreparedJoins.broadcast(session, block, Some(index)).counted(child.execute())
+    PreparedJoins
+      .broadcast(session, block, Some(index))
+      .counted(child.execute(), QueryStatsRegistry.listener(session).limit)
 
   override protected def withNewChildInternal(other: SparkPlan): SparkPlan = copy(child = other)(block, index)
 

@@ -31,7 +31,7 @@ final case class MaterializedExec(output: Seq[Attribute], @transient shared: Sha
     extends LeafExecNode
     with EngineExec {
   override protected def doExecute(): RDD[InternalRow] = {
-    val chunks = shared.rows(copied => QueryStatsRegistry.current(session).foreach(_.listener.moved(copied)))
+    val chunks = shared.rows(QueryStatsRegistry.listener(session))
     ColumnarRowView.unpacked(chunks, output)
   }
 }

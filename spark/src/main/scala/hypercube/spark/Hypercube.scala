@@ -1,14 +1,14 @@
 package hypercube.spark
 
 import java.util.Optional
-import java.util.function.{BooleanSupplier, Consumer}
+import java.util.function.{BooleanSupplier, Consumer, LongConsumer}
 
 import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{BatchPlan, QueryEstimate, QueryReport}
 import hypercube.spark.batch.{BatchExplainer, QueryReducer}
-import hypercube.spark.driver.{DriverRuntime, HypercubeSettings}
+import hypercube.spark.driver.{DriverRuntime, HypercubeSettings, RowLimit}
 import hypercube.spark.scope.{QueryScopes, ScopeHandle}
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.{classic, Dataset, SparkSession}
@@ -61,7 +61,18 @@ object Hypercube {
    * a block has been planned, before the block's rows move; if it throws, the query fails with that exception.
    */
   def watch(session: SparkSession, onEstimate: Consumer[QueryEstimate]): QueryStats =
-    QueryStatsRegistry.watch(session, onEstimate)
+    QueryStatsRegistry.watch(session, onEstimate, RowLimit.none)
+
+  /**
+   * The same, with a limit on all the rows that are moved. `refuse` hears the total before the rows that would pass the
+   * limit move, on any thread. It must cancel the query's jobs, and throw.
+   */
+  def watch(
+      session: SparkSession,
+      onEstimate: Consumer[QueryEstimate],
+      limitRows: Long,
+      refuse: LongConsumer): QueryStats =
+    QueryStatsRegistry.watch(session, onEstimate, new RowLimit(limitRows, refuse.accept))
 
   /**
    * Makes one query of all that this thread runs until the result is closed, for a program that will not run those

@@ -41,6 +41,7 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     )
       .foreach(PhysicalPlans.injectExchangeRule(extensions))
     extensions.injectQueryStageOptimizerRule(new CountOtherRows(_))
+    extensions.injectColumnar(new ChargeBroadcasts(_))
     extensions.injectTableFunction(RingsFunction.description)
   }
 }

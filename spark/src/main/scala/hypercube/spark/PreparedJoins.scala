@@ -93,13 +93,10 @@ private object PreparedJoins {
 
   private def announce(session: SparkSession, block: BroadcastBlock): BroadcastExecution = {
     val run = new BroadcastExecution(session, block)
-    run.announce(listenerOf(session))
+    run.announce(QueryStatsRegistry.listener(session))
     synchronized(latestRuns(block) = run)
     run
   }
-
-  private def listenerOf(session: SparkSession) =
-    QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session)).listener
 
   private def blocksOf(plan: LogicalPlan): Seq[JoinBlock] = plan.collectWithSubqueries { case joins: JoinBlock =>
     joins
@@ -117,7 +114,7 @@ private object PreparedJoins {
 
   private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin): () => RDD[InternalRow] = {
     val conf = HypercubeSettings.tuning(session.sessionState.conf).copy(isInBatch = QueryReducer.isInBatch(session))
-    val listener = listenerOf(session)
+    val listener = QueryStatsRegistry.listener(session)
     val progress = new JoinProgress(cube.block.round)
     val fallback = new InputErrorFallback(scope)
     try {
@@ -125,7 +122,9 @@ private object PreparedJoins {
         fallback.cover(part)
         cube.block match {
           case reduced: ReducedJoin => reduced.prepare(session, part, conf, progress, cube.totals, listener)
-          case block => new MultiwayJoinExecution(session, part, block, conf, progress).prepare(cube.totals, listener)
+          case block =>
+            new MultiwayJoinExecution(session, part, block, conf, progress, limit = listener.limit)
+              .prepare(cube.totals, listener)
         }
       }
     } catch {

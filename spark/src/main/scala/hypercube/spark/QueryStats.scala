@@ -7,12 +7,13 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.{QueryEstimate, QueryReport, ReductionReport, ScanEstimate}
-import hypercube.spark.driver.{JoinProgress, QueryListener, ReductionProgress}
+import hypercube.spark.driver.{JoinProgress, QueryListener, ReductionProgress, RowLimit}
 
 /** One query's progress and report. Any thread may read it, also after a failure and after closing. */
 final class QueryStats private[spark] (
     onEstimate: Consumer[QueryEstimate],
     onClose: () => Unit,
+    rowLimit: RowLimit = RowLimit.none,
     isAside: Boolean = false)
     extends AutoCloseable {
   private var rounds = Vector.empty[JoinProgress]
@@ -21,6 +22,7 @@ final class QueryStats private[spark] (
   private var plannedBlocks = 0
   private var fallbacks = Vector.empty[String]
   private val exchangeRows = mutable.Map.empty[Int, Long]
+  private val chargedShuffles = mutable.Set.empty[Int]
   private var movedRows = 0L
   private var layoutRows = 0L
   private var sentBytes = 0L
@@ -71,6 +73,8 @@ final class QueryStats private[spark] (
   override def close(): Unit = onClose()
 
   private[spark] object listener extends QueryListener {
+    override private[spark] def limit: RowLimit = rowLimit
+
     override def follow(round: JoinProgress): Unit = QueryStats.this.synchronized {
       reductions.foreach(_.handOver(round))
       rounds :+= round
@@ -78,7 +82,10 @@ final class QueryStats private[spark] (
 
     override def follow(reduction: ReductionProgress): Unit = QueryStats.this.synchronized(reductions :+= reduction)
 
-    override def announce(): Unit = onEstimate.accept(estimateSoFar)
+    override def announce(): Unit = {
+      limit.charge(QueryStats.this.synchronized(rounds).map(_.takeCharge()).sum)
+      onEstimate.accept(estimateSoFar)
+    }
 
     override def forget(round: JoinProgress): Unit = QueryStats.this.synchronized { rounds = rounds.diff(Seq(round)) }
 
@@ -126,6 +133,10 @@ final class QueryStats private[spark] (
   }
 
   private[spark] def leftToSpark(join: String): Unit = synchronized { fallbacks = (fallbacks :+ join).distinct }
+
+  /** A stage that is planned more than once is charged once. */
+  private[spark] def aboutToRead(shuffle: Int, rows: Long): Unit =
+    rowLimit.charge(if (synchronized(chargedShuffles.add(shuffle))) rows else 0)
 
   private[spark] def exchanged(exchange: Int, rows: Long, networkBytes: Long): Unit = synchronized {
     exchangeRows(exchange) = rows

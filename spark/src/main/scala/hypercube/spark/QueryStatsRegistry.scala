@@ -7,6 +7,7 @@ import java.util.function.Consumer
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.QueryEstimate
+import hypercube.spark.driver.{QueryListener, RowLimit}
 import org.apache.spark.sql.SparkSession
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{SQLExecution, SparkPlan}
@@ -26,13 +27,18 @@ private object QueryStatsRegistry {
   /** Each session's last few, newest first, under their property or their execution. */
   private val recent = new WeakHashMap[SparkSession, List[(String, QueryStats)]]
 
-  def watch(session: SparkSession, onEstimate: Consumer[QueryEstimate], isAside: Boolean = false): QueryStats = {
+  def watch(
+      session: SparkSession,
+      onEstimate: Consumer[QueryEstimate],
+      limit: RowLimit,
+      isAside: Boolean = false): QueryStats = {
     val context = session.sparkContext
     val (id, outer) = (UUID.randomUUID.toString, context.getLocalProperty(Property))
     val watch =
       new QueryStats(
         onEstimate,
         () => if (open.remove(id).isDefined) context.setLocalProperty(Property, outer),
+        limit,
         isAside)
     open(id) = watch
     context.setLocalProperty(Property, id)
@@ -49,11 +55,13 @@ private object QueryStatsRegistry {
 
   def begin(session: SparkSession): QueryStats = remember(session, UUID.randomUUID.toString)(unwatched)
 
+  def listener(session: SparkSession): QueryListener = current(session).getOrElse(begin(session)).listener
+
   def latest(session: SparkSession): Option[QueryStats] = all(session).map(_._2).find(_.hasJoin)
 
   /** For `work` that plans a query and does not run it. It leaves no trace, and reduces nothing. */
   def aside[T](session: SparkSession)(work: => T): T = {
-    val hidden = watch(session, _ => (), isAside = true)
+    val hidden = watch(session, _ => (), RowLimit.none, isAside = true)
     try work
     finally {
       hidden.close()
@@ -74,7 +82,10 @@ private object QueryStatsRegistry {
   }
 }
 
-/** Counts the rows and bytes of Spark's own exchanges, as adaptive execution finishes each. */
+/**
+ * Counts the rows and bytes of Spark's own exchanges. Adaptive execution shows each stage to this rule when the shuffles
+ * that it reads have been written on their mappers' own disks, and before it has fetched any of their rows.
+ */
 private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = {
     def executors = new SparkSchedulerState(session.sparkContext).executors.size.max(1)
@@ -82,7 +93,9 @@ private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan
     for (watch <- QueryStatsRegistry.current(session)) plan.foreach {
       case stage: ShuffleQueryStageExec =>
         val written = stage.mapStats.fold(0L)(_.bytesByPartitionId.sum)
-        watch.exchanged(stage.shuffle.id, rows(stage), written - written / executors)
+        // A shuffle that is reused has a plan for each of its readers, and each fetches it.
+        watch.aboutToRead(stage.plan.id, rows(stage))
+        watch.exchanged(stage.plan.id, rows(stage), written - written / executors)
       case stage: BroadcastQueryStageExec if !stage.broadcast.exists(_.isInstanceOf[BroadcastInputExec]) =>
         val copies = if (session.sparkContext.isLocal) 0 else executors
         watch.exchanged(

@@ -55,11 +55,11 @@ private final case class StagedQueryExec(output: Seq[Attribute])(@transient priv
       scope: QueryScope,
       stats: QueryStats): Either[ReducedPlan, LogicalPlan] = stages match {
     case stage +: later if isCheap(stage) =>
-      stage.rows(stats.listener.moved)
+      stage.rows(stats.listener)
       runStages(later, scope, stats)
     case _ =>
       stages.headOption.flatMap(wholeIfSmaller(_, scope, stats)).toLeft {
-        stages.foreach(_.rows(stats.listener.moved))
+        stages.foreach(_.rows(stats.listener))
         PlanReducedQueries.queryOf(session.sessionState.optimizer.execute(logical.staged.rest))
       }
   }

@@ -7,7 +7,7 @@ import hypercube.store.error.ErrorCode;
  * Someone whom the gateway knows.
  *
  * @param queries how many of their queries may run at once
- * @param estimatedRows the largest estimate at which one of them still runs
+ * @param estimatedRows the most rows that one of them may move
  */
 public record User(String name, UserRole role, int queries, long estimatedRows) {
     public static User operator(String name) {

@@ -120,7 +120,7 @@ public final class QueryLifecycle {
         spark.setLocalProperty(POOL, "share-" + pool);
         spark.setLocalProperty(ServerContext.CALLER, request.user().name());
         scope = Hypercube.scope(session);
-        stats = Hypercube.watch(session, query::estimated);
+        stats = Hypercube.watch(session, query::estimated, request.user().estimatedRows(), query::refuse);
         query.start(stats, new StageProgress(new JavaSparkContext(spark).statusTracker(), jobGroup));
         cancelWhenStopped(query, spark, jobGroup);
     }

@@ -5,7 +5,6 @@ import hypercube.core.report.QueryReport;
 import hypercube.core.report.ReductionReport;
 import hypercube.gateway.CodedFailure;
 import hypercube.spark.QueryStats;
-import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
@@ -201,13 +200,6 @@ public final class TrackedQuery {
         if (estimate == null || soFar.blocks().size() >= estimate.blocks().size()) {
             estimate = soFar;
         }
-        long limit = request.user().estimatedRows();
-        if (soFar.rows() > limit) {
-            throw new CodedException(
-                    ErrorCode.FORBIDDEN,
-                    "The query would shuffle %,d rows, and the limit of %s is %,d. EXPLAIN says how to ship fewer."
-                            .formatted(soFar.rows(), request.user().name(), limit));
-        }
         estimateTaken = false;
         notifyAll();
         try {
@@ -216,6 +208,15 @@ public final class TrackedQuery {
             // Whoever interrupted the thread knows why, which may be that another stage of the query has failed.
             Thread.currentThread().interrupt();
         }
+        failIfStopped();
+    }
+
+    /** Hears from the engine that the rows which are about to move would pass the user's limit. */
+    void refuse(long rows) {
+        stop(
+                ErrorCode.FORBIDDEN,
+                "The query would shuffle at least %,d rows, and the limit of %s is %,d. EXPLAIN says how to ship fewer."
+                        .formatted(rows, request.user().name(), request.user().estimatedRows()));
         failIfStopped();
     }
 

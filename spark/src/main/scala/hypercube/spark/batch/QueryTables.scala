@@ -63,11 +63,12 @@ private object QueryTables {
   }
 
   private def temporary(shared: SharedSubplan, wanted: TableCopies, layout: ClusterLayout, listener: QueryListener) = {
-    val rows = shared.rows(listener.moved)
+    val rows = shared.rows(listener)
     val copies = wanted.copy(table = TableSnapshot(wanted.table.id, rows.rows)(wanted.table.columns, None))
     laidOut.synchronized {
       val known = laidOut.getOrElse(shared, Nil)
       known.find(table => (table.layout eq layout) && table.copies.serves(copies)).getOrElse {
+        listener.limit.charge(rows.rows * copies.keys.size)
         laidOut(shared) = new TemporaryTable(layout, copies, rows) :: known
         laidOut(shared).head
       }

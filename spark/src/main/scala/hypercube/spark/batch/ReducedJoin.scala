@@ -51,7 +51,7 @@ private[spark] final class GridBlock private[batch] (
       progress: JoinProgress,
       totals: Option[GroupedOutput],
       listener: QueryListener): () => RDD[InternalRow] =
-    new MultiwayJoinExecution(session, scope, this, conf, progress, direct).prepare(totals, listener)
+    new MultiwayJoinExecution(session, scope, this, conf, progress, direct, listener.limit).prepare(totals, listener)
 }
 
 /**

@@ -27,6 +27,9 @@ private[spark] final class Survivors private[batch] (
 
   private[batch] val counts: Seq[ReductionResult.Survivors] = run.result.atoms.asScala.toSeq
 
+  /** Those that one task gathers for Spark's operators, and so are in no cell's estimate. */
+  @volatile private var gatheredRows = 0L
+
   /** Frees the survivors. */
   private[batch] val lease = new ScratchLease
 
@@ -39,10 +42,12 @@ private[spark] final class Survivors private[batch] (
   def useFor(scope: QueryScope, listener: QueryListener): Unit = {
     scope.hold(lease)
     service.reportTo(listener)
+    listener.limit.charge(gatheredRows)
   }
 
   /** All in one partition. */
   private[batch] def gathered(scan: NumberedScan, atom: Int, cell: Option[CellAccount]): SurvivorScan = {
+    if (cell.isEmpty) gatheredRows += counts(atom).rows
     val shards = if (counts(atom).rows == 0) Nil else 0 until assignment.shards
     scanOf(scan, atom, rdd(atom, SurvivorReading.InOneTask(cell), Seq(ShardGroup(shards))), SinglePartition)
   }

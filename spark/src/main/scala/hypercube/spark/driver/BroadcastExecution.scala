@@ -28,6 +28,7 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
   private val id = runtime.scheduler.newShuffleId()
   private val rows, bytes = session.sparkContext.longAccumulator
   private val gathered = mutable.Set.empty[Int]
+  private val isExact = block.copied.forall(Repeatability.isPlain)
 
   val estimate: JoinEstimate = EstimateBuilder.ofBroadcast(
     block.names.asJava,
@@ -42,6 +43,7 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
   def announce(listener: QueryListener): Unit = {
     runtime.open(id, ledger)
     if (gatherings > 0) progress.sendsEveryRow()
+    if (!isExact) progress.chargesByTasks()
     progress.estimated(estimate, Some(ledger))
     listener.follow(progress)
     listener.announce()
@@ -52,7 +54,10 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
   def claim(input: Int): Boolean = synchronized(gathered.add(input))
 
   /** A small input, counted on its way to the driver. */
-  def counted(input: RDD[InternalRow]): RDD[InternalRow] = BroadcastExecution.counted(input, rows, bytes)
+  def counted(input: RDD[InternalRow], limit: RowLimit): RDD[InternalRow] = {
+    val charged = if (isExact) input else limit.chargedByTasks(input, BroadcastExecution.copies(runtime))(_ => 1)
+    BroadcastExecution.counted(charged, rows, bytes)
+  }
 
   /** The same rows, each of whose tasks first asks leave for its executor to hold the copies. */
   def charged(streamed: RDD[InternalRow]): RDD[InternalRow] = new BroadcastExecution.ChargedRdd(streamed, id, ledger)
@@ -79,7 +84,7 @@ private[spark] object BroadcastExecution {
     .map(new BroadcastPlanner(_, copies(runtime), sql.autoBroadcastJoinThreshold))
 
   /** How often each row of a small input moves. */
-  private def copies(runtime: DriverRuntime): Int = gatherings(runtime) + runtime.scheduler.executors.size.max(1)
+  def copies(runtime: DriverRuntime): Int = gatherings(runtime) + runtime.scheduler.executors.size.max(1)
 
   private def gatherings(runtime: DriverRuntime): Int = if (runtime.context.isLocal) 0 else 1
 

@@ -34,7 +34,8 @@ private final class InputPassRunner(
     lease: ScratchLease,
     round: Int,
     block: MultiJoin,
-    reduced: Map[Int, ReducedInput])
+    reduced: Map[Int, ReducedInput],
+    limit: RowLimit)
     extends InputScanner {
   private final class OpenedSource(val scan: RDD[ColumnarRows], val caching: InputCaching) {
 
@@ -173,7 +174,7 @@ private final class InputPassRunner(
     val scan = InputScans.rows(session, source.plan, source.scanned, source.hint)
     if (Repeatability.isPlain(source.plan)) new OpenedSource(scan, InputCaching.ForJoin(scan.id, None))
     else if (!Repeatability.isRepeatable(source.plan)) {
-      new OpenedSource(ReplicatedRdd.of(scan, scope.onDiscard)(_.size), InputCaching.BySpark)
+      new OpenedSource(ReplicatedRdd.of(limit.chargedForStoring(scan), scope.onDiscard)(_.size), InputCaching.BySpark)
     } else {
       // Computing another block's output again would shuffle that block's rows again.
       if (FlattenedJoins.rounds(source.plan) > 0) scope.onDiscard(() => scan.unpersist())

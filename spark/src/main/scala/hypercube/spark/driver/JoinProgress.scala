@@ -16,6 +16,7 @@ final class JoinProgress(round: Int) {
   private var reduction = (0L, 0)
   private var remoteFraction = 0.0
   private var notes = Seq.empty[String]
+  private var isCharged = false
 
   def estimate: Option[JoinEstimate] = synchronized(planned.map(_.after(reduction._1, reduction._2, notes.asJava)))
 
@@ -57,6 +58,16 @@ final class JoinProgress(round: Int) {
     phaseMillis.merge("reduce", millis, (sum, more) => sum + more)
     notes ++= remarks
   }
+
+  /** The estimate, for the first caller who asks once there is one, and otherwise 0. */
+  private[spark] def takeCharge(): Long = synchronized {
+    val rows = planned.filterNot(_ => isCharged).fold(0L)(_.rows)
+    isCharged ||= planned.isDefined
+    rows
+  }
+
+  /** For a round whose estimate may be loose, so that it must not be held against a limit. */
+  private[driver] def chargesByTasks(): Unit = synchronized { isCharged = true }
 
   private[driver] def spreadOver(executors: Int): Unit = synchronized { remoteFraction = 1 - 1.0 / executors }
 

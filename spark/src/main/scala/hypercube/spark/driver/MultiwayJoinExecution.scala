@@ -31,7 +31,8 @@ private[spark] final class MultiwayJoinExecution(
     block: MultiJoin,
     conf: HypercubeConf,
     progress: JoinProgress,
-    reduced: Map[Int, ReducedInput] = Map.empty) {
+    reduced: Map[Int, ReducedInput] = Map.empty,
+    limit: RowLimit = RowLimit.none) {
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val id = runtime.scheduler.newShuffleId()
   private val room = new Room(runtime, conf)
@@ -39,7 +40,7 @@ private[spark] final class MultiwayJoinExecution(
   private val lease = new ScratchLease
   scope.hold(lease)
 
-  private val inputs = new InputPassRunner(session, runtime, scope, lease, id, block, reduced)
+  private val inputs = new InputPassRunner(session, runtime, scope, lease, id, block, reduced, limit)
   lease.onRelease {
     inputs.release()
     runtime.askAll(ExecutorCommand.Drop(id), MultiwayJoinExecution.DropTimeout)

@@ -3,6 +3,9 @@ package hypercube.spark.driver
 /** Is told of a query's rounds, estimates and waits as they happen. */
 trait QueryListener {
 
+  /** Is charged for rows before they move. A round's are charged when it is announced. */
+  private[spark] def limit: RowLimit
+
   /** Charges the query for a round. */
   def follow(round: JoinProgress): Unit
 

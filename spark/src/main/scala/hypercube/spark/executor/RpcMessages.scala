@@ -62,6 +62,9 @@ object DriverRequest {
 
   /** Asks leave for an executor to hold a broadcast block's small inputs. Answered with whether it may. */
   final case class ChargeBroadcast(executor: String, stage: Int, task: Long) extends DriverRequest
+
+  /** Asks leave to send on the rows that a task has computed. Answered with a failure if they pass the query's limit. */
+  final case class ChargeRows(partition: Int, rows: Long) extends DriverRequest
 }
 
 /**

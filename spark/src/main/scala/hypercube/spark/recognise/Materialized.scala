@@ -5,6 +5,7 @@ import java.util.concurrent.locks.ReentrantLock
 
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.ColumnPacker
+import hypercube.spark.driver.QueryListener
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.catalyst.analysis.MultiInstanceRelation
 import org.apache.spark.sql.catalyst.expressions.Attribute
@@ -34,16 +35,17 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan) {
   /**
    * Its shuffles and survivors are freed as soon as it has been stored.
    *
-   * @param count tells the first reader how many rows were sent to a second executor
+   * @param listener the first reader's is charged for the rows that are sent to a second executor
    */
-  def rows(count: Long => Unit): ReplicatedRdd[ColumnarRows] = {
+  def rows(listener: QueryListener): ReplicatedRdd[ColumnarRows] = {
     storing.lockInterruptibly()
     try {
       if (stored.isEmpty) {
         val (scopes, types) = (QueryScopes.of(session.sparkContext), plan.output.map(_.dataType))
         def chunks = execution.executedPlan.execute().mapPartitions(ColumnPacker.ofRows(_, types))
-        stored = Some(scopes.inQuery(scope => scopes.apart(_ => ReplicatedRdd.of(chunks, scope.onDiscard)(_.size))))
-        count(stored.get.copiedRows)
+        stored = Some(scopes.inQuery(scope =>
+          scopes.apart(_ => ReplicatedRdd.of(listener.limit.chargedForStoring(chunks), scope.onDiscard)(_.size))))
+        listener.moved(stored.get.copiedRows)
       }
       stored.get
     } finally storing.unlock()
