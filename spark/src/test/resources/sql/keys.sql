@@ -23,9 +23,10 @@ SELECT count(*) FROM n x JOIN n y ON x.a = y.a AND x.b <=> y.b;
 SELECT x.a, y.a, y.b FROM n x JOIN n y ON x.b = y.a AND x.b = y.b;
 --> 1 | 1 | 1
 
--- A key computed from two tables is a condition, not a second round.
+-- A join whose only key is computed from two tables takes a second round, since it would otherwise be a product.
 SELECT x.a, y.a, z.b FROM n x JOIN n y ON x.b = y.b JOIN n z ON z.b = x.a + y.a;
 --> 1 | 1 | 2
+--? rounds: 2
 
 -- Integers of mixed width meet, and a long is not cut to an int.
 SELECT t, l FROM VALUES (-1Y), (1Y) a(t) JOIN VALUES (-1), (1) b(i) ON t = i JOIN VALUES (-1L), (4294967297L) c(l) ON i = l;

@@ -1,6 +1,5 @@
 package hypercube.spark;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -44,12 +43,38 @@ class BoundedWorkTest {
         spark.udf().register("counted", counted, DataTypes.LongType);
     }
 
-    @Test
-    @KnownIssue(name = "key-from-two-tables", failsWith = "evaluations, where Spark's plan makes")
-    void aKeyThatReadsTwoTablesMakesNoCartesianProduct() {
-        var sql =
-                "SELECT count(*) FROM t a JOIN t b ON b.id = a.dst JOIN t c ON c.id = counted(greatest(a.src, b.dst))";
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "t a JOIN t b ON b.id = a.dst JOIN t c ON c.id = counted(greatest(a.src, b.dst))",
+                "t a JOIN t b ON b.id = a.dst JOIN t c ON counted(a.src + b.dst) <=> c.id",
+                "t a, t b, t c WHERE b.id = a.dst AND (c.id, c.currency) = (counted(b.dst + a.src), a.currency)",
+                "t c JOIN (SELECT counted(a.src + b.dst) AS k FROM t a JOIN t b ON b.id = a.dst) ON c.id = k",
+                "t a JOIN t b ON b.id = a.dst JOIN (t c JOIN t d ON d.id = c.dst) ON counted(a.id + b.id) = c.src + d.id",
+                "t a JOIN t b ON b.id = a.dst JOIN t c ON c.id = counted(a.src + b.dst) JOIN t d ON d.id = counted(c.dst + a.dst)"
+            })
+    void aKeyThatReadsTwoTablesMakesNoCartesianProduct(String joins) {
+        var sql = "SELECT count(*), sum(c.dst) FROM " + joins;
         assertAboutSparksWork(sql, () -> Outcome.of(spark, sql));
+        assertAboutSparksWork(sql, () -> Outcome.inABatch(spark, sql));
+    }
+
+    @Test
+    @KnownIssue(name = "weak-key-beside-a-key-from-two-tables", failsWith = "evaluations, where Spark's plan makes")
+    void suchAKeyIsUsedBesideAWeakOne() {
+        var sql = """
+            SELECT count(*) FROM t a JOIN t b ON b.id = a.dst
+            JOIN t c ON c.currency = b.currency AND c.id = counted(a.src + b.dst)""";
+        assertAboutSparksWork(sql, () -> Outcome.of(spark, sql));
+    }
+
+    @Test
+    void aRingWithSuchAnEqualityStaysOneRound() {
+        var sql = """
+            SELECT count(*) FROM t a JOIN t b ON b.src = a.dst
+            JOIN t c ON c.src = b.dst AND c.dst = a.src AND c.currency = a.currency + b.currency""";
+        var outcome = Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        assertEquals(1, outcome.report().estimate().blocks().size());
     }
 
     @Test
@@ -97,12 +122,17 @@ class BoundedWorkTest {
 
     /** Equal rows travel once, with their number, and the five numbers multiply to over 2^63. */
     @Test
-    @KnownIssue(name = "distinct-over-too-many-tuples", failsWith = "long overflow")
-    void distinctNeedsNoCountOfItsTuples() {
+    void onlyACountOfTooManyTuplesOverflows() {
         spark.sql("SELECT id % 2 AS k FROM range(20000)").createOrReplaceTempView("keys");
-        var sql =
-                "SELECT DISTINCT k FROM keys a JOIN keys b USING (k) JOIN keys c USING (k) JOIN keys d USING (k) JOIN keys e USING (k)";
-        assertDoesNotThrow(() -> Outcome.of(spark, sql)).assertAnswer(new Answer(List.of("0", "1")));
+        var joins =
+                " FROM keys a JOIN keys b USING (k) JOIN keys c USING (k) JOIN keys d USING (k) JOIN keys e USING (k)";
+        Outcome.of(spark, "SELECT DISTINCT k" + joins).assertAnswer(new Answer(List.of("0", "1")));
+        Outcome.of(spark, "SELECT max(k) + count(DISTINCT k)" + joins).assertAnswer(new Answer(List.of("3")));
+        Outcome.of(spark, "SELECT k DIV 2" + joins + " LIMIT 2").assertAnswer(new Answer(List.of("0", "0")));
+        for (var total : List.of("count(*)", "sum(k)")) {
+            var failure = assertThrows(Exception.class, () -> Outcome.of(spark, "SELECT " + total + joins));
+            assertTrue(failure.getMessage().contains("overflow"), failure::getMessage);
+        }
     }
 
     private void assertAboutSparksWork(String sql, Supplier<Outcome> run) {

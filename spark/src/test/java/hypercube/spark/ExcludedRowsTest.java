@@ -36,16 +36,25 @@ class ExcludedRowsTest {
         Snapshots.define(spark, "quarantine", "SELECT id * 10 AS id FROM range(40)");
     }
 
-    @Test
-    @KnownIssue(name = "computed-before-its-guard", failsWith = "DIVIDE_BY_ZERO")
-    void aColumnIsComputedOnlyForRowsThatPassTheSubqueryBelowIt() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "AND coalesce(pairs.ratio, 0) > length(accounts.code)",
+                "AND coalesce(1000 DIV gap, 0) > length(accounts.code)",
+                "WHERE (ratio, accounts.id) IN (SELECT 166L, id FROM range(30))",
+                "WHERE coalesce(ratio, 0) + length(accounts.code) > (SELECT min(id) FROM quarantine)"
+            })
+    void aColumnIsComputedOnlyForRowsThatPassTheSubqueryBelowIt(String more) {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
         var sql = """
             SELECT count(*), sum(ratio) FROM (
-              SELECT b.dst, 1000 DIV (b.amount - a.amount) AS ratio FROM t a JOIN t b ON b.src = a.dst
+              SELECT b.dst, b.amount - a.amount AS gap, 1000 DIV (b.amount - a.amount) AS ratio
+              FROM t a JOIN t b ON b.src = a.dst
               WHERE (a.amount, b.amount) IN (SELECT id, id + 6 FROM range(10))) pairs
-            JOIN accounts ON accounts.id = pairs.dst""";
+            JOIN accounts ON accounts.id = pairs.dst\s""" + more;
         assertAnswered(sql, () -> Outcome.of(spark, sql));
+        assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
     }
 
     @ParameterizedTest
@@ -86,9 +95,14 @@ class ExcludedRowsTest {
                 "SELECT src, ratio, n FROM " + GROUPS + ", LATERAL (SELECT count(*) AS n " + HOPS
                         + ") WHERE total % 1000 <> 0",
                 "SELECT id, ratio, (SELECT count(*) " + HOPS
-                        + ") FROM (SELECT *, 1000 DIV amount AS ratio, src + floor(rand()) AS bound FROM t) g WHERE amount % 100 <> 0"
+                        + ") FROM (SELECT *, 1000 DIV amount AS ratio, src + floor(rand()) AS bound FROM t) g WHERE amount % 100 <> 0",
+                "SELECT src, ratio FROM " + GROUPS + " WHERE total % 1000 <> 0 AND ratio > 30 AND EXISTS (SELECT 1 "
+                        + HOPS + " GROUP BY u.dst HAVING count(*) > 1)",
+                "SELECT id, ratio, (SELECT count(*) " + HOPS
+                        + ") FROM (SELECT * FROM (SELECT *, 1000 DIV amount AS ratio, src + floor(rand()) AS bound FROM t) WHERE rand() < 2) g WHERE amount % 100 <> 0",
+                "SELECT g.src, ratio, (SELECT count(*) " + HOPS + ") FROM " + GROUPS
+                        + " JOIN t w ON w.id = g.src AND w.amount > 0"
             })
-    @KnownIssue(name = "stored-rows-raise-unwanted-error", failsWith = "DIVIDE_BY_ZERO")
     void whatIsStoredOnceLeavesItsErrorsToItsReaders(String sql) {
         assertAnswered(sql, () -> Outcome.of(spark, sql));
     }

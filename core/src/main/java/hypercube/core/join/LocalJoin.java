@@ -122,8 +122,16 @@ public final class LocalJoin {
         return ++output.current < output.batch.size || nextBatch();
     }
 
-    /** How many times the tuple in hand is in the result. */
+    /** How many times the tuple in hand is in the result. Throws if that is more than a long can hold. */
     public long count() {
+        if (cappedCount() == MergeLoop.TOO_MANY) {
+            throw new ArithmeticException("long overflow");
+        }
+        return cappedCount();
+    }
+
+    /** The same, or the largest long, for a reader that lists the copies and so will never come to their end. */
+    public long cappedCount() {
         return counts[output.current];
     }
 
@@ -202,20 +210,14 @@ public final class LocalJoin {
         if (nest.spent() == 0) {
             Arrays.fill(counts, 0, batch.size, 1);
         } else {
-            long[] merged = batch.counts();
-            for (int i = 0; i < batch.size; i++) {
-                if (merged[i] == MergeLoop.TOO_MANY) {
-                    throw new ArithmeticException("long overflow");
-                }
-                counts[i] = merged[i];
-            }
+            System.arraycopy(batch.counts(), 0, counts, 0, batch.size);
         }
         for (AtomTrie trie : tries) {
             boolean isOneRow = JoinQuery.has(nest.scanned(), trie.atom) && trie.index.input.weights() == null;
             if (!isOneRow && !JoinQuery.has(nest.spent(), trie.atom)) {
                 long[] ranges = batch.ranges(trie.atom);
                 for (int i = 0; i < batch.size; i++) {
-                    counts[i] = Math.multiplyExact(counts[i], trie.index.weight(ranges[i]));
+                    counts[i] = MergeLoop.times(counts[i], trie.index.weight(ranges[i]));
                 }
             }
         }

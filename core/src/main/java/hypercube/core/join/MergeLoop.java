@@ -17,7 +17,7 @@ import java.util.List;
  * multiplied, and is paused while it finds little. Until then they pass straight through.
  */
 final class MergeLoop implements JoinLoop {
-    /** A count that has overflowed. It is an error only if its tuple is ever finished. */
+    /** A count that has overflowed. It is an error only if the number is ever asked for. */
     static final long TOO_MANY = Long.MAX_VALUE;
 
     private static final int TABLE_BATCHES = 32;

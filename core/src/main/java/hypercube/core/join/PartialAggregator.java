@@ -23,6 +23,7 @@ public final class PartialAggregator {
     private static final double MAX_SUM = 9e17;
 
     private final LocalJoin join;
+    private final boolean isCounted;
     private final AtomCursor[] cursors;
     private final int[] columns;
     private final int keys;
@@ -46,9 +47,13 @@ public final class PartialAggregator {
     /** How often the tuple in hand is still to be added. */
     private long owed;
 
-    /** @param fields the columns to group by, and then {@code sums} columns of integers */
-    public PartialAggregator(LocalJoin join, List<AtomColumn> fields, int sums, int batchRows) {
+    /**
+     * @param fields the columns to group by, and then {@code sums} columns of integers
+     * @param isCounted false if only the groups are wanted, so that each tuple counts once however often it occurs
+     */
+    public PartialAggregator(LocalJoin join, List<AtomColumn> fields, int sums, boolean isCounted, int batchRows) {
         this.join = join;
+        this.isCounted = isCounted;
         this.cursors =
                 fields.stream().map(field -> join.cursors()[field.atom()]).toArray(AtomCursor[]::new);
         this.columns = fields.stream().mapToInt(AtomColumn::column).toArray();
@@ -88,7 +93,7 @@ public final class PartialAggregator {
             Arrays.fill(given, null);
             return false;
         }
-        owed = join.count();
+        owed = isCounted ? join.count() : 1;
         for (int field = 0; field < columns.length && cursors[field].row() == 0; field++) {
             given[field] = cursors[field].column(columns[field]);
         }

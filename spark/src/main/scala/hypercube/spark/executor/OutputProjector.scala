@@ -48,7 +48,7 @@ private object OutputProjector {
       override def hasNext: Boolean = {
         if (repeats == 0 && advance()) {
           row = project(tuple)
-          repeats = join.count
+          repeats = join.cappedCount
         }
         repeats > 0
       }
@@ -65,7 +65,7 @@ private object OutputProjector {
       extends OutputProjector {
     private val output = tuples.output
     private val fields = output.map(column => tuples.fields(column.ordinal))
-    private val aggregator = new PartialAggregator(join, fields.asJava, totals.sums, batchRows)
+    private val aggregator = new PartialAggregator(join, fields.asJava, totals.sums, totals.isCounted, batchRows)
     private val types = output.dropRight(totals.sums).map(_.dataType) ++ Seq.fill(totals.sums + 1)(LongType)
     private val project = GeneratedCode.projection(types.zipWithIndex.map { case (dataType, ordinal) =>
       BoundReference(ordinal, dataType, nullable = true)

@@ -20,12 +20,14 @@ final case class CubeJoin(output: Seq[Attribute], block: MultiJoin, totals: Opti
 
   /**
    * What runs instead if a key or a filter raises an error on some row of an input. Spark has inferred its filters
-   * once, and a second time might push one on that very key down to the row.
+   * once, and a second time might push one on that very key down to the row. A column that may fail is computed
+   * after the joins, so that it does not matter which side Spark broadcasts.
    */
   def fallback(session: SparkSession, leaveToSpark: LogicalPlan => LogicalPlan): QueryExecution = {
     val settings = session.sessionState.conf.clone()
     settings.setConf(SQLConf.CONSTRAINT_PROPAGATION_ENABLED, false)
-    val execution = PlanInternals.resume(session, leaveToSpark(written))
+    val split = DeferredColumns.of(leaveToSpark(written))
+    val execution = PlanInternals.resume(session, split.over(split.rows, written.output))
     SQLConf.withExistingConf(settings)(execution.assertOptimized())
     execution
   }

@@ -102,9 +102,9 @@ object FlattenedJoins extends PredicateHelper {
    */
   def withKeysComputedBelow(plan: LogicalPlan): LogicalPlan = plan.transformUp {
     case join @ Join(left, right, _, Some(condition), _) if startAt(join) && !isPlain(condition) =>
-      def side(value: Expression) = join.children.indexWhere(value.references subsetOf _.outputSet)
+      def side(value: Expression) = sideOf(join, value)
       val keys = conjuncts(condition).flatMap {
-        case Equality(x, y) if x.references.nonEmpty && y.references.nonEmpty && Set(side(x), side(y)) == Set(0, 1) =>
+        case Equality(x, y) if Set(side(x), side(y)) == Set(0, 1) =>
           Seq(x, y).filterNot(isPlain).map(Alias(_, "key")())
         case _ => Nil
       }
@@ -114,6 +114,31 @@ object FlattenedJoins extends PredicateHelper {
       }
       if (keys.isEmpty) join else Project(join.output, join.copy(condition = Some(computed)).withNewChildren(sides))
   }
+
+  /**
+   * Ends a block at a side of a join whose key reads several of that side's inputs, as `coalesce(t.payee, a.holder)` does.
+   * No cell can be found for such a key until those inputs are joined, and without it the join is a product. A join
+   * that has an ordinary key too stays in the block, where the equality is tested as a condition.
+   */
+  def withBlocksEndedAtKeys(plan: LogicalPlan): LogicalPlan = plan.transformUp {
+    case join @ Join(_, _, _, Some(condition), _) if startAt(join) && join.children.exists(startAt) =>
+      lazy val sides = join.children.map(of)
+      def inputsRead(value: Expression) =
+        sides.map(side =>
+          side.inputs.indices.filter(at => side.expand(value).references.exists(side.inputs(at).outputSet.contains)))
+      val keys = conjuncts(condition).collect {
+        case Equality(x, y) if Set(x, y).map(sideOf(join, _)) == Set(0, 1) =>
+          inputsRead(x).lazyZip(inputsRead(y)).map(_ ++ _)
+      }
+      val hasAnOrdinaryKey = keys.exists(_.forall(_.size == 1))
+      join.withNewChildren(join.children.zipWithIndex.map { case (side, at) =>
+        if (!hasAnOrdinaryKey && keys.exists(_(at).size > 1)) OptimizerBarrier(side) else side
+      })
+  }
+
+  /** Which side of the join has all the columns that the value reads, or -1. */
+  private def sideOf(join: Join, value: Expression): Int =
+    if (value.references.isEmpty) -1 else join.children.indexWhere(value.references subsetOf _.outputSet)
 
   /** The most blocks that must run one after another to compute the plan. */
   def rounds(plan: LogicalPlan): Int = plan match {

@@ -7,8 +7,10 @@ import org.apache.spark.sql.types.{DataType, Decimal, DecimalType, LongType}
 /**
  * Says that a block gives groups of tuples, and not each tuple. The last `sums` of its columns are added up, as words;
  * the others are equal within a group; and one more column has the count. A group may come in several parts.
+ *
+ * @param isCounted whether anything reads the count or the sums. If not, a group may have more tuples than a long can count
  */
-final case class GroupedOutput(sums: Int) {
+final case class GroupedOutput(sums: Int, isCounted: Boolean) {
 
   /** The group that is one tuple. */
   def ofOne(output: Seq[Expression]): Seq[Expression] = {

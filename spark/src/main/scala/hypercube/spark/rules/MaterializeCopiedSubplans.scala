@@ -6,6 +6,7 @@ import scala.collection.mutable
 import hypercube.spark.recognise.Repeatability.makesAChoice
 import hypercube.spark.recognise.{
   CubeJoin,
+  DeferredColumns,
   FlattenedJoins,
   Materialized,
   OptimizerBarrier,
@@ -108,7 +109,10 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
     case reader if reader.subqueries.exists(_.exists(_.isInstanceOf[DomainJoin])) => reader.mapChildren(markingChoices)
   }
 
-  /** What is stored has the columns that any reader uses, and the rows that pass the filters that all readers have. */
+  /**
+   * What is stored has the columns that any reader uses, and the rows that pass the filters that all readers have.
+   * Columns that may raise an error are left to the readers, who may not want them for every row.
+   */
   private def shareMarked(marked: LogicalPlan): LogicalPlan = {
     val plan = unmarking(marked)(copy => !PlanInternals.isSelfContained(copy.child))
     val stored = readers(plan).groupBy(_.copy.identity).transform { (_, all) =>
@@ -116,15 +120,44 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
       assert(
         all.forall(reader => DataType.equalsIgnoreNullability(reader.copy.schema, part.schema)),
         s"Copies differ: ${all.map(_.copy.output)}")
-      val columns = all.flatMap(_.columns).distinct.sorted
-      val common =
-        all.head.filters.collect { case (form, filter) if all.forall(_.filters.exists(_._1 == form)) => filter }
-      val rows = common.reduceOption(And).foldRight(part)(Filter)
-      columns -> new SharedSubplan(session, Project(columns.map(part.output), rows))
+      val wanted = all.flatMap(_.columns).distinct.sorted.map(part.output)
+      val deferred = DeferredColumns.of(part)
+      val common = all.head.filters.collect {
+        case (form, filter) if all.forall(_.filters.exists(_._1 == form)) && deferred.canTest(filter) => filter
+      }
+      val rows = common.reduceOption(And).foldRight(deferred.rows)(Filter)
+      val columns = deferred.neededFor(wanted)
+      part -> deferred.over(Materialized(columns, new SharedSubplan(session, Project(columns, rows))), wanted)
     }
-    plan.transformDown { case copy: SubplanCopy =>
-      val (columns, shared) = stored(copy.identity)
-      Materialized(columns.map(copy.output), shared)
+    def readerOf(copy: SubplanCopy) = {
+      val (part, reader) = stored(copy.identity)
+      renamed(reader, part.output.map(_.exprId).zip(copy.output).toMap)
+    }
+    plan.transformDown {
+      // Spark would push the filter below a deferred column, and then test that column for null before its guards.
+      case Filter(condition, copy: SubplanCopy) =>
+        val reader = readerOf(copy)
+        val testsStoredColumns = reader.collectLeaves().forall(condition.references subsetOf _.outputSet)
+        Filter(condition, if (testsStoredColumns) reader else OptimizerBarrier(reader))
+      case copy: SubplanCopy => readerOf(copy)
+    }
+  }
+
+  /** The same reader with a copy's own columns, and with new ids for those that no copy gives. */
+  private def renamed(reader: LogicalPlan, own: Map[ExprId, Attribute]): LogicalPlan = {
+    val columns = mutable.Map.from(own)
+    def rename(column: Attribute) = columns.getOrElseUpdate(column.exprId, column.newInstance())
+    def named(column: NamedExpression): NamedExpression = (column, rename(column.toAttribute)) match {
+      case (Alias(value, _), as) =>
+        Alias(value.transformUp { case read: Attribute => rename(read) }, as.name)(
+          as.exprId,
+          as.qualifier,
+          Some(as.metadata))
+      case (_, as) => as
+    }
+    reader.transformUp {
+      case rows: Materialized => rows.copy(output = rows.output.map(rename))
+      case Project(values, child) => Project(values.map(named), child)
     }
   }
 

@@ -21,6 +21,9 @@ private final class PartialAggregatePushdown private (aggregate: Aggregate, val 
   /** The same aggregate over those groups. */
   val rest: Aggregate = aggregate.copy(aggregateExpressions = aggregate.aggregateExpressions.map(weigh))
 
+  /** A DISTINCT, a minimum and a maximum do not ask how many tuples there are. */
+  val countsTuples: Boolean = columns.exists(rest.references.contains)
+
   private def weigh(value: NamedExpression): NamedExpression = value
     .transformUp {
       case call @ AggregateExpression(Count(arguments), _, false, _, _) =>

@@ -20,7 +20,8 @@ private[spark] object RecogniseMultiJoins extends Rule[LogicalPlan] {
     if (!appliesTo(plan)) plan
     else {
       FallbackPolicy.tagJoinsBelowFileReaders(plan)
-      val ready = FlattenedJoins.withKeysComputedBelow(plan.transformAllExpressions(readersOfSharedCtes))
+      val keyed = FlattenedJoins.withKeysComputedBelow(plan.transformAllExpressions(readersOfSharedCtes))
+      val ready = FlattenedJoins.withBlocksEndedAtKeys(keyed)
       val recognised = ready.transformDownWithPruning(_.containsPattern(TreePattern.JOIN)) { case node =>
         recognise(node).fold(node)(keepingOutput(node, _))
       }
@@ -89,13 +90,34 @@ private[spark] object RecogniseMultiJoins extends Rule[LogicalPlan] {
     val used = AttributeSet(columns.flatMap(_.references))
     val output = joins.inputs.flatMap(_.output).filter(used.contains).distinctBy(_.exprId)
     val (summed, added) = (subtotals.toSeq.flatMap(_.summed), subtotals.toSeq.flatMap(_.columns))
-    val totals = subtotals.map(_ => GroupedOutput(summed.size))
+    val totals = subtotals.map(wanted => GroupedOutput(summed.size, wanted.countsTuples))
     val ofOneTuple =
       totals.toSeq.flatMap(_.ofOne(summed)).zip(added).map { case (value, as) => Alias(value, as.name)() }
     def written = Project(output ++ ofOneTuple, FlattenedJoins.withEveryColumn(root))
     def cube = CubeJoin(output ++ added, MultiJoinBuilder.read(joins, output ++ summed), totals)(written)
     val block = broadcasts.flatMap(_.plan(joins, output, cube)).getOrElse[LogicalPlan](cube)
-    joins.afterwards.reduceOption(And).foldRight[LogicalPlan](Project(columns ++ added, block))(Filter)
+    val tested = testedInTurn(joins.afterwards, columns, block)
+    Project(
+      columns.map(column => if (tested.outputSet.contains(column)) column.toAttribute else column) ++ added,
+      tested)
+  }
+
+  /**
+   * Each condition may guard the later ones and the computed `columns`, so a column is computed just before its first use.
+   * Spark makes an operator of an IN or EXISTS subquery or of a Python function, and would push other tests below that.
+   */
+  private def testedInTurn(
+      conditions: Seq[Expression],
+      columns: Seq[NamedExpression],
+      rows: LogicalPlan): LogicalPlan = {
+    def isAJoin(test: Expression) = test.containsAnyPattern(TreePattern.LIST_SUBQUERY, TreePattern.EXISTS_SUBQUERY)
+    def isAnOperator(test: Expression) = isAJoin(test) || test.containsPattern(TreePattern.PYTHON_UDF)
+    conditions.zipWithIndex.foldLeft(rows) { case (below, (condition, at)) =>
+      val due = columns.filter(column => condition.references.contains(column) && !below.outputSet.contains(column))
+      val guarded =
+        if (!isAJoin(condition) && conditions.take(at).exists(isAnOperator)) OptimizerBarrier(below) else below
+      Filter(condition, if (due.isEmpty) guarded else Project(guarded.output ++ due, guarded))
+    }
   }
 
   private def broadcasts: Option[BroadcastPlanner] = SparkSession.getActiveSession.flatMap { session =>
