@@ -46,6 +46,12 @@ class DamagedStoreTest {
         assertFails(ErrorCode.CORRUPT_STORE, ".parquet", () -> it.rows(QUERY));
     }
 
+    @Test
+    void aDataFileThatIsLost() throws IOException {
+        Files.delete(filesEndingIn(".parquet").get(0));
+        assertFails(ErrorCode.CORRUPT_STORE, ".parquet", () -> it.rows(QUERY));
+    }
+
     /** Spark's reader gives NULL for a column that a file lacks. */
     @Test
     void aFooterThatNamesAnotherColumn() throws IOException {

@@ -2,6 +2,7 @@ package hypercube.store.catalog;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.hadoop.fs.ChecksumException;
@@ -12,7 +13,7 @@ import org.apache.spark.sql.connector.read.PartitionReader;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.vectorized.ColumnarBatch;
 
-/** Makes readers that report a file which fails its checksums as {@code CORRUPT_STORE}. */
+/** Makes readers that report a file which is lost or fails its checksums as {@code CORRUPT_STORE}. */
 record DamageReportingReaders(PartitionReaderFactory readers) implements PartitionReaderFactory {
     @Override
     public PartitionReader<InternalRow> createReader(InputPartition partition) {
@@ -35,15 +36,26 @@ record DamageReportingReaders(PartitionReaderFactory readers) implements Partiti
             try {
                 return rows.next();
             } catch (Exception failure) {
-                ChecksumException damage = ExceptionUtils.throwableOfType(failure, ChecksumException.class);
+                Throwable damage = ExceptionUtils.stream(failure)
+                        .filter(Reader::isDamage)
+                        .findFirst()
+                        .orElse(null);
                 if (damage == null) {
                     throw failure;
                 }
                 throw new CodedException(
                         ErrorCode.CORRUPT_STORE,
-                        "A file of the store is damaged. Restore it, or load its table again. " + damage.getMessage(),
+                        "A file of the store is damaged or lost. Restore it, or load its table again. "
+                                + damage.getMessage(),
                         failure);
             }
+        }
+
+        /** Java also says that a file is not found when it cannot be opened, as for want of descriptors. */
+        private static boolean isDamage(Throwable cause) {
+            return cause instanceof ChecksumException
+                    || cause instanceof FileNotFoundException
+                            && String.valueOf(cause.getMessage()).contains("does not exist");
         }
 
         @Override
