@@ -1,6 +1,7 @@
 """The audit log has all that a request says, from the moment that it arrives."""
 
 import contextlib
+import time
 
 import pytest
 from conftest import ADMIN_TOKEN
@@ -63,3 +64,11 @@ def test_following_a_query_is_not_logged(gateway, add_user):
     follower = gateway.connect(add_user("follower"))
     follower.sql("CALL status(id => :id, wait_millis => :wait_millis)", {"id": "none", "wait_millis": 0})
     assert [line for line in gateway.audit() if line["user"] == "follower"] == []
+
+
+def test_a_plain_querys_error_in_the_data_is_logged_with_its_code(gateway, add_user):
+    with pytest.raises(Exception, match="DIVIDE_BY_ZERO"):
+        gateway.connect(add_user("divider")).sql("SELECT 1 / (src - src) FROM edges").collect()
+    while not (codes := [line["code"] for line in gateway.audit() if line["user"] == "divider" and "code" in line]):
+        time.sleep(0.1)
+    assert codes == ["BAD_SQL"]

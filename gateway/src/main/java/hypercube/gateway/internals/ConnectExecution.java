@@ -10,9 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.commons.lang3.ThreadUtils;
+import org.apache.spark.QueryContext;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkException;
 import org.apache.spark.connect.proto.ExecutePlanRequest;
+import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.connect.service.ExecuteHolder;
 import org.apache.spark.sql.connect.service.ExecuteKey;
 import org.apache.spark.sql.connect.service.SparkConnectService$;
@@ -20,6 +22,8 @@ import org.sparkproject.connect.google_protos.rpc.ErrorInfo;
 import org.sparkproject.connect.google_protos.rpc.Status;
 import org.sparkproject.connect.grpc.protobuf.StatusProto;
 import org.sparkproject.connect.protobuf.InvalidProtocolBufferException;
+import scala.Option;
+import scala.collection.immutable.Map$;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.jdk.javaapi.OptionConverters;
 
@@ -91,15 +95,23 @@ public final class ConnectExecution {
         return OptionConverters.toJava(holder.responseObserver().getError()).map(ConnectExecution::unwrapped);
     }
 
-    /** Spark sends a failure as its class's name and its message, within a status that would pass for a broken connection. */
+    /** Spark sends a failure as its class, its condition and its message, within a status that would pass for a broken connection. */
     private static Throwable unwrapped(Throwable sent) {
         Status status = StatusProto.fromThrowable(sent);
         if (status == null || status.getDetailsCount() == 0) {
             return Objects.requireNonNullElse(sent.getCause(), sent);
         }
         try {
+            ErrorInfo error = status.getDetails(0).unpack(ErrorInfo.class);
+            if (error.getMetadataOrDefault("classes", "").contains('"' + AnalysisException.class.getName() + '"')) {
+                return new CodedException(ErrorCode.BAD_SQL, status.getMessage());
+            }
             return new SparkException(
-                    status.getDetails(0).unpack(ErrorInfo.class).getReason() + ": " + status.getMessage());
+                    error.getReason() + ": " + status.getMessage(),
+                    null,
+                    Option.apply(error.getMetadataOrDefault("errorClass", null)),
+                    Map$.MODULE$.empty(),
+                    new QueryContext[0]);
         } catch (InvalidProtocolBufferException otherDetails) {
             return new SparkException(status.getMessage());
         }
