@@ -19,10 +19,10 @@ Their journal and their last note name these bugs, which `167f65e` has too.
 | Text in a query decides an error's code, and halts a night | [Fixed](bug-error-text-halts-night.md) |
 | A machine that is lost twice can exhaust the retry budget | Open, as `machine-lost-twice`. The two mends there were written for the new scheduler, and removed only half of the cases |
 | A reduced query runs again behind its estimate | Open, as `rerun-outgrows-estimate` |
-| One analyst's batches can hold both layouts | Open, as `analyst-holds-both-layouts` |
+| One analyst's batches can hold both layouts | [Fixed](bug-analyst-holds-both-layouts.md) |
 | Losing both copies of a stage fails its query | Open, as `stage-lost`. It was not mended there either |
 | Spark's pool for exchanges deadlocks | Open, as `thread-pools-deadlock`. It was not mended there either |
-| Two refusals far apart halt a night | Open, as `night-gives-up-behind-own-queries`. It was only suspected there |
+| Two refusals far apart halt a night | [Fixed](bug-night-gives-up-behind-own-queries.md) |
 
 The open ones are among the README's [known issues](../README.md#known-issues). The note also speaks of three more bugs that a reader found and that
 were mended. It does not say what they were, or whether `167f65e` has them.

@@ -291,7 +291,6 @@ class OthersGoOn(OnACluster):
             spark.interruptAll()
         self.assertTrue(all(map(alive, executors)), "An executor died")
 
-    @known_issue("cut-off-gateway", fails_with="says that it is ready")
     def test_the_gateway_that_hears_no_other_machine_is_not_ready(self):
         self.read()
         gateway = self.cluster.processes(role="gateway")[-1]

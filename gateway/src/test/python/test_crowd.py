@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import ACCOUNTS, ADMIN_TOKEN
-from known_issue import known_issue
 
 ANALYSTS = 400
 GREEDY_QUERIES = 60
@@ -47,7 +46,6 @@ def test_all_get_exact_answers_beside_a_greedy_user(gateway, admin, add_user):
 
 
 @pytest.mark.timeout(300)
-@known_issue("analyst-holds-both-layouts", fails_with="The night runs unreduced")
 def test_an_analysts_batches_leave_the_night_a_layout(own_gateway):
     gateway, admin = own_gateway, own_gateway.connect(ADMIN_TOKEN)
     file = gateway.folder / "keys.csv"

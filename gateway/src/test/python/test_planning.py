@@ -1,4 +1,6 @@
-"""A request for a schema or a plan carries nothing out."""
+"""A request for a schema or a plan carries nothing out, and no planning goes on for ever."""
+
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from pyspark.sql.connect import plan
@@ -33,3 +35,22 @@ def test_queries_and_the_answers_of_commands_have_schemas(admin):
     assert admin.sql("EXECUTE IMMEDIATE 'SELECT src FROM edges'").columns == ["src"]
     assert "version" in admin.sql("CALL versions()").columns
     assert "name" in DataFrame(plan.ListTables(), admin).columns
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("way", ["plain", "procedure"])
+def test_a_query_that_plans_for_ever_can_be_cancelled(admin, ann, way):
+    endless = f"SELECT '{way}', '{'a' * 60}!' RLIKE '^(.*a){{30}}$'"
+    run = unsent(ann, endless).collect if way == "plain" else lambda: ann.sql("CALL show(:sql)", {"sql": endless})
+
+    def planning():
+        return [query.id for query in admin.sql("CALL queries()").collect() if endless in query.text and query.phase != "queued"]
+
+    threads = ThreadPoolExecutor()
+    answer = threads.submit(run)
+    while not (ids := planning()):
+        assert not answer.done(), answer.result()
+    admin.sql("CALL cancel(:id, 'ann')", {"id": ids[0]})
+    assert answer.exception(timeout=60)
+    while planning():
+        pass

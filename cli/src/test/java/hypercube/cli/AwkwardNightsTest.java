@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -27,7 +26,6 @@ class AwkwardNightsTest {
 
     /** The optimiser matches the constants, which takes years. */
     @Test
-    @KnownIssue(name = "slow-check-holds-up-night", failsWith = "The good query has no result")
     void aQueryWhosePlanningNeverEndsHoldsUpNoOther() throws Exception {
         terminal.write("batch/ada/good.sql", "SELECT count(*) FROM t");
         terminal.write("batch/bob/endless.sql", "SELECT * FROM t WHERE '" + "a".repeat(60) + "!' RLIKE '^(.*a){30}$'");
@@ -45,7 +43,6 @@ class AwkwardNightsTest {
 
     /** One query runs at a time and takes 10 s. The other is refused after each second in the queue. */
     @Test
-    @KnownIssue(name = "night-gives-up-behind-own-queries", failsWith = "LIMIT_REACHED")
     void aNightIsPatientWhileItsOwnQueriesRun() throws Exception {
         for (String name : List.of("one", "two")) {
             terminal.write(

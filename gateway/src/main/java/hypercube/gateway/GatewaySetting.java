@@ -67,6 +67,10 @@ public enum GatewaySetting {
     WORKER_WAIT("gateway.workerWait", "60s", "How long a query or a load waits for workers before it is refused."),
     QUEUE_WAIT("gateway.queueWait", "5m", "How long a query waits for its turn before it is refused."),
     QUERY_TIMEOUT("gateway.queryTimeout", "12h", "How long a query or a load may run."),
+    PLANNING_TIMEOUT(
+            "gateway.planningTimeout",
+            "10m",
+            "How much processor time Spark's rules and a query's constants may take on the gateway."),
     LINGER(
             "gateway.linger",
             "24h",

@@ -25,10 +25,13 @@ object Hypercube {
    * Says that the query's session will run it soon, as one of a batch. The first of them to run has their tables laid out
    * by the keys that they join on, and each is then reduced over that layout.
    */
-  def expect(query: Dataset[_]): Unit = {
+  def expect(query: Dataset[_]): Unit = expect(query, hasPriority = true)
+
+  /** A batch without priority gets a layout only where that takes none from a batch with it, such as the night. */
+  def expect(query: Dataset[_], hasPriority: Boolean): Unit = {
     val session = query.queryExecution.sparkSession
     if (HypercubeSettings.tuning(session.sessionState.conf).reduce) {
-      session.withActive(QueryReducer.expect(session, query.queryExecution.optimizedPlan))
+      session.withActive(QueryReducer.expect(session, query.queryExecution.optimizedPlan, hasPriority))
     }
   }
 

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Finds a gateway that answers. All are tried at once, so one that is frozen delays nobody. */
+/** Finds a gateway that answers. All are tried at once, so one that is frozen delays nobody. An unready one comes last. */
 final class GatewayFinder implements Supplier<GatewaySession> {
     enum Preference {
         /** One that holds executors, since moving them to another costs seconds. */
@@ -42,6 +42,10 @@ final class GatewayFinder implements Supplier<GatewaySession> {
 
         boolean answered() {
             return answer.isDone() && !answer.isCompletedExceptionally();
+        }
+
+        boolean isUnready() {
+            return !answer.join().ready();
         }
 
         CodedFailure failure() {
@@ -73,7 +77,7 @@ final class GatewayFinder implements Supplier<GatewaySession> {
             } else if (Instant.now().isAfter(limit)) {
                 throw new CodedException(
                         ErrorCode.GATEWAY_UNAVAILABLE,
-                        "No gateway answers at %s. Check the address and `hypercube cluster status`, and try again. A secure gateway answers only with HYPERCUBE_TOKEN set."
+                        "No gateway answers at %s, or none reaches the cluster. Check the address and `hypercube cluster status`, and try again. A secure gateway answers only with HYPERCUBE_TOKEN set."
                                 .formatted(
                                         urls.stream().map(GatewayUrl::address).collect(joining(", "))));
             }
@@ -86,7 +90,7 @@ final class GatewayFinder implements Supplier<GatewaySession> {
         var ends = calls.stream()
                 .map(call -> call.answer.thenAccept(capacity -> {
                     boolean suits = preference == Preference.WARM ? capacity.executors() > 0 : call == calls.get(0);
-                    if (suits && !isPrevious(call)) {
+                    if (suits && capacity.ready() && !isPrevious(call)) {
                         preferred.complete(Optional.of(call));
                     }
                     preferred.completeOnTimeout(Optional.empty(), GRACE_FOR_PREFERRED.toMillis(), MILLISECONDS);
@@ -95,7 +99,9 @@ final class GatewayFinder implements Supplier<GatewaySession> {
                 .whenComplete((all, failed) -> preferred.complete(Optional.empty()));
         return preferred
                 .join()
-                .or(() -> calls.stream().filter(Connecting::answered).min(Comparator.comparing(this::isPrevious)));
+                .or(() -> calls.stream()
+                        .filter(Connecting::answered)
+                        .min(Comparator.comparing(Connecting::isUnready).thenComparing(this::isPrevious)));
     }
 
     private boolean isPrevious(Connecting call) {

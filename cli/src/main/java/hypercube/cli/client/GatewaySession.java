@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -27,12 +28,12 @@ import org.apache.spark.sql.SparkSession;
  * One session on one gateway, embedded or remote, which any number of threads may share.
  *
  * <p>A frozen gateway keeps its sockets open, and a query may rightly take hours, so no time-out on a call can tell
- * the two apart. A heartbeat can: once it goes unanswered the gateway is <em>lost</em> for good, and every call that
- * waits for it fails.
+ * the two apart. A heartbeat can: once it goes unanswered, or the gateway answers that it is cut off, the gateway is
+ * <em>lost</em> for good, and every call that waits for it fails.
  */
 public final class GatewaySession {
-    /** The whole cluster's size, and how many of its executors this gateway holds. */
-    public record ClusterSize(int machines, int cores, int executors) {}
+    /** The whole cluster's size, how many of its executors this gateway holds, and whether it reaches the cluster. */
+    public record ClusterSize(int machines, int cores, int executors, boolean ready) {}
 
     private static final Duration HEARTBEAT = Duration.ofSeconds(1);
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(8);
@@ -63,7 +64,10 @@ public final class GatewaySession {
     public ClusterSize capacity() {
         Row row = call("gateway", Map.of()).get(0);
         return new ClusterSize(
-                row.<Integer>getAs("machines"), row.<Integer>getAs("cores"), row.<Integer>getAs("executors"));
+                row.<Integer>getAs("machines"),
+                row.<Integer>getAs("cores"),
+                row.<Integer>getAs("executors"),
+                row.<Boolean>getAs("ready"));
     }
 
     /** The report of a query that has ended, well or not. */
@@ -75,6 +79,17 @@ public final class GatewaySession {
     public List<Row> call(String procedure, Map<String, ?> arguments) {
         var names = arguments.keySet().stream().map(key -> key + " => :" + key).collect(joining(", "));
         return execute("CALL %s(%s)".formatted(procedure, names), arguments);
+    }
+
+    /** Empty if there is no answer in time. The gateway may then still be working on the call. */
+    public Optional<List<Row>> callWithin(Duration wait, String procedure, Map<String, ?> arguments) {
+        try {
+            return BackgroundThreads.supply(() -> Optional.of(call(procedure, arguments)))
+                    .completeOnTimeout(Optional.empty(), wait.toMillis(), MILLISECONDS)
+                    .join();
+        } catch (CompletionException failed) {
+            throw failed.getCause() instanceof CodedException coded ? coded : failed;
+        }
     }
 
     public List<Row> execute(String sql, Map<String, ?> parameters) {

@@ -68,7 +68,7 @@ public final class ProgressWatcher {
             // A busy gateway may have forgotten work that has ended, and would then call it unknown for ever.
             boolean isLastLook = job.hasEnded;
             Row status = job.gateway
-                    .call("status", Map.of("id", job.id, "wait_millis", POLL_MILLIS))
+                    .call("status", Map.of("id", job.id, "wait_millis", POLL_MILLIS, "confirm", true))
                     .get(0);
             String state = status.getAs("state");
             show(job, status, Duration.ofNanos(System.nanoTime() - startedNanos));

@@ -13,17 +13,19 @@ import java.util.Optional;
  *
  * <p>A refusal says nothing against the query, so it is tried again for as long as the cluster shows any sign of life;
  * when it has shown none for the whole of the patience, the night halts rather than refuse 2,000 queries one by one.
- * Any other failure counts against its query, which gets a few runs.
+ * A query of the night that is running is such a sign. Any other failure counts against its query, which gets a few runs.
  */
 final class RetryPolicy {
     private static final int MOST_RUNS = 3;
     private static final int MOST_RUNS_AFTER_LOSSES = 6;
     private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+    private static final Duration PAUSE_BEHIND_OWN_QUERIES = Duration.ofSeconds(1);
     private static final int MOST_DOUBLINGS = 6;
 
     private final Duration patience;
     private final InstantSource clock;
     private Instant refusedSince;
+    private int longRunsRefused;
     private CodedFailure halt;
 
     RetryPolicy(Duration patience, InstantSource clock) {
@@ -33,6 +35,24 @@ final class RetryPolicy {
 
     synchronized void succeeded() {
         refusedSince = null;
+        longRunsRefused = 0;
+    }
+
+    /**
+     * Notes how long a run that failed had been running. Refusals before and after a long one are of two outages, unless
+     * that is how every run ends.
+     */
+    synchronized void ranFor(Duration time) {
+        if (time.compareTo(patience) > 0 && longRunsRefused < MOST_RUNS_AFTER_LOSSES) {
+            longRunsRefused++;
+            refusedSince = null;
+        }
+    }
+
+    /** For a query that got no turn while another of the night's ran. The gateway's time-out for that one bounds this. */
+    synchronized Optional<Duration> pauseBehindOwnQueries() {
+        refusedSince = null;
+        return Optional.of(PAUSE_BEHIND_OWN_QUERIES);
     }
 
     /**

@@ -11,10 +11,13 @@ import hypercube.cli.terminal.ProgressLine;
 import hypercube.gateway.CodedFailure;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -22,6 +25,10 @@ import java.util.function.Supplier;
  * done, and it can appear only once; so a result is neither lost nor made twice when a gateway or a client dies.
  */
 final class RetryingQueryRunner {
+    /** The gateway ends most endless checks much sooner, but cannot stop a thread wherever it may be. */
+    private static final Duration LONGEST_CHECK = Duration.ofMinutes(1);
+
+    private final Set<String> runsInFlight = ConcurrentHashMap.newKeySet();
     private final ResultDestination out;
     private final BatchLog logbook;
     private final RetryPolicy patience;
@@ -56,11 +63,13 @@ final class RetryingQueryRunner {
         });
     }
 
-    /** Checks the query, and tells the engine of it, so that it knows what the batch joins on. Returns the query's digest. */
+    /**
+     * Checks the query, and tells the engine of it, so that it knows what the batch joins on. Returns the query's digest. A
+     * query whose check does not end has none, and runs all the same.
+     */
     private static Optional<String> expect(PendingQuery task, GatewaySession gateway) {
-        var answer =
-                gateway.call("check", Map.of("sql", task.sql(), "expect", true)).get(0);
-        return Optional.ofNullable(answer.getAs(ResultCopier.DIGEST));
+        return gateway.callWithin(LONGEST_CHECK, "check", Map.of("sql", task.sql(), "expect", true))
+                .map(answer -> answer.get(0).getAs(ResultCopier.DIGEST));
     }
 
     /** A query that fails here is left out. It meets the same failure when its turn comes, and meets it alone. */
@@ -118,7 +127,9 @@ final class RetryingQueryRunner {
                 patience.interrupted();
                 break;
             }
-            var pause = patience.pauseAfter(failures);
+            boolean hadNoTurn = failures.get(failures.size() - 1).code() == ErrorCode.LIMIT_REACHED;
+            var pause =
+                    hadNoTurn && isAtWork(gateways) ? patience.pauseBehindOwnQueries() : patience.pauseAfter(failures);
             if (pause.isEmpty()) {
                 fail(name, failures.get(failures.size() - 1));
                 break;
@@ -132,6 +143,7 @@ final class RetryingQueryRunner {
         var query = QueryRequest.of(task.sql(), contextOf(task)).with("analyst", task.analyst());
         var run = QueryAttempt.begun(query.id(), gateway.name());
         logbook.record(task.name(), run);
+        runsInFlight.add(query.id());
         try {
             var report = copier.copy(task, query.id(), gateway, gateways)
                     .orElseGet(() -> out.resolve(task.name()).publish(gateway, query, this::requireVersion));
@@ -140,11 +152,32 @@ final class RetryingQueryRunner {
             return task;
         } catch (RuntimeException thrown) {
             var failure = CodedFailure.of(thrown);
-            logbook.record(task.name(), run.ended(ledgerOf(query, gateway), System.currentTimeMillis(), failure));
+            JsonNode ledger = ledgerOf(query, gateway);
+            logbook.record(task.name(), run.ended(ledger, System.currentTimeMillis(), failure));
+            patience.ranFor(timeAdmitted(ledger));
             if (failure.code() == ErrorCode.TOO_FEW_WORKERS) {
                 gateways.moveOnFrom(gateway, failure.message());
             }
             throw failure.exception();
+        } finally {
+            runsInFlight.remove(query.id());
+        }
+    }
+
+    private static Duration timeAdmitted(JsonNode ledger) {
+        double seconds = ledger.path("seconds").path(0).asDouble()
+                - ledger.path("queued_seconds").asDouble();
+        return Duration.ofMillis(Math.round(1e3 * seconds));
+    }
+
+    /** Whether the gateway has admitted one of the night's queries that has not ended. */
+    private boolean isAtWork(FailoverSession gateways) {
+        try {
+            return gateways.current().call("queries", Map.of()).stream()
+                    .anyMatch(query -> runsInFlight.contains(query.<String>getAs("id"))
+                            && !query.<String>getAs("phase").equals("queued"));
+        } catch (RuntimeException unanswered) {
+            return false;
         }
     }
 

@@ -48,6 +48,15 @@ class RetryPolicyTest {
         assertEquals(107, tries);
     }
 
+    @Test
+    void refusalsWithALongRunBetweenThemHaltTheNightOnlyIfEveryRunEndsSo() {
+        int tries = triesUntilGivenUp(ErrorCode.STORAGE_UNAVAILABLE, () -> {
+            now = now.plusSeconds(600);
+            patience.ranFor(Duration.ofSeconds(590));
+        });
+        assertEquals(8, tries);
+    }
+
     private int triesUntilGivenUp(ErrorCode code, Runnable between) {
         var failures = new ArrayList<CodedFailure>();
         while (failures.add(new CodedFailure(code, ""))

@@ -12,7 +12,6 @@ import hypercube.cli.terminal.ProgressLine;
 import hypercube.cli.terminal.ResultTable;
 import hypercube.gateway.CodedFailure;
 import hypercube.store.error.ErrorCode;
-import hypercube.testing.KnownIssue;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
@@ -144,7 +143,6 @@ class FailoverTest {
     }
 
     @Test
-    @KnownIssue(name = "unpin-after-a-failover", failsWith = "The first version is still held")
     void unpinningLetsTheVersionGo() {
         assertEquals(
                 "1", pinnedToTheFirst.ask("CALL unpin(); CALL expire(keep => 3)"), "The first version is still held");

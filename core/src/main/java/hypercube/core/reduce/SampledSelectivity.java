@@ -7,17 +7,25 @@ import hypercube.core.tile.WordColumn;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
 /** Tells from a sample of each table about what part of it passes an atom's own filters. Any thread may ask. */
 public final class SampledSelectivity implements ToDoubleFunction<ReductionPlan.Relation> {
     private final List<ColumnarRows> samples;
+    private final Function<Callable<long[]>, Optional<long[]>> inTime;
     private final Map<Long, long[]> passing = new ConcurrentHashMap<>();
 
-    /** @param samples by table */
-    public SampledSelectivity(List<ColumnarRows> samples) {
+    /**
+     * @param samples by table
+     * @param inTime evaluates a predicate, or gives nothing if that takes too long. It is then taken to pass every row
+     */
+    public SampledSelectivity(List<ColumnarRows> samples, Function<Callable<long[]>, Optional<long[]>> inTime) {
         this.samples = samples;
+        this.inTime = inTime;
     }
 
     @Override
@@ -28,7 +36,9 @@ public final class SampledSelectivity implements ToDoubleFunction<ReductionPlan.
             rows = range.keep(sample, rows);
         }
         for (RowPredicate predicate : atom.predicates()) {
-            long[] own = passing.computeIfAbsent(predicate.id(), id -> evaluate(predicate, sample));
+            long[] own = passing.computeIfAbsent(
+                    predicate.id(),
+                    id -> inTime.apply(() -> evaluate(predicate, sample)).orElseGet(() -> RowSets.all(sample.size())));
             rows = RowSets.keep(rows, row -> RowSets.has(own, row));
         }
         return RowSets.count(rows) / Math.max(1.0, sample.size());

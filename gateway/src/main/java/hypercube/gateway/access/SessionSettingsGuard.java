@@ -8,8 +8,12 @@ public final class SessionSettingsGuard {
     /** A batch's deadline, in milliseconds since the epoch. It is only shown, in the web UI. */
     public static final String DEADLINE = "spark.hypercube.deadline";
 
+    /** The name of the pin that the session made without naming it. It goes with the settings to another gateway. */
+    public static final String PIN = "spark.hypercube.pin";
+
     private static final Set<String> CHANGEABLE = Set.of(
             DEADLINE,
+            PIN,
             "spark.hypercube.version",
             "spark.hypercube.workers",
             "spark.hypercube.skew",

@@ -1,6 +1,7 @@
 package hypercube.gateway.internals;
 
 import java.util.List;
+import java.util.concurrent.CompletionStage;
 import org.apache.spark.ExecutorAllocationClient;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.ExecutorProcessLost;
@@ -9,6 +10,7 @@ import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
 import scala.Option;
 import scala.collection.immutable.Map$;
 import scala.jdk.javaapi.CollectionConverters;
+import scala.jdk.javaapi.FutureConverters;
 
 /** This driver's dealings with its executors, and with Spark's standalone master, which starts and stops them. */
 public record SparkMasterClient(SparkContext spark) {
@@ -40,6 +42,15 @@ public record SparkMasterClient(SparkContext spark) {
     /** Stops no executor, but starts no more than this many. Returns whether the master has heard. */
     public boolean limit(int executors) {
         return spark.requestTotalExecutors(executors, 0, Map$.MODULE$.empty());
+    }
+
+    /**
+     * Whether the leading master knows this driver. It is asked to kill no executor, since that changes nothing. Asking
+     * does not wait, so a master that has gone does not delay the question to its successor.
+     */
+    public CompletionStage<Boolean> isKnownToMaster() {
+        var none = CollectionConverters.asScala(List.<String>of()).toList();
+        return FutureConverters.asJava(backend().doKillExecutors(none)).thenApply(Boolean.TRUE::equals);
     }
 
     public void release(List<String> executors) {

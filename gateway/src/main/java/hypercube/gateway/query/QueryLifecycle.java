@@ -5,6 +5,7 @@ import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.SessionSettingsGuard;
 import hypercube.spark.Hypercube;
 import hypercube.spark.QueryStats;
+import hypercube.spark.scope.PlanningLimit;
 import hypercube.spark.scope.ScopeHandle;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.error.CodedException;
@@ -82,6 +83,21 @@ public final class QueryLifecycle {
 
     public TrackedQuery query() {
         return query;
+    }
+
+    /** Until the result is closed, this thread cannot go on planning for ever, nor after the query has been stopped. */
+    public PlanningLimit limitPlanning() {
+        return PlanningLimit.watch(
+                GatewaySetting.PLANNING_TIMEOUT.duration(serverContext.conf()),
+                query.stopped()::isDone,
+                () -> query.stopped().complete(plannedTooLong()));
+    }
+
+    public static CodedFailure plannedTooLong() {
+        return new CodedFailure(
+                ErrorCode.CANCELLED,
+                "Planning took longer than %s. Simplify the query or its constants."
+                        .formatted(GatewaySetting.PLANNING_TIMEOUT.key()));
     }
 
     /** Settles the request's version, if that is still to be done, and keeps it from expiry until the query ends. */

@@ -1,10 +1,12 @@
 package hypercube.gateway.query;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import hypercube.gateway.CodedFailure;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.ResultPathGuard;
 import hypercube.gateway.access.User;
 import hypercube.gateway.access.UserRegistry;
+import hypercube.gateway.internals.SparkMasterClient;
 import hypercube.gateway.result.FileTransferArea;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.error.CodedException;
@@ -15,9 +17,12 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkContext;
@@ -45,12 +50,16 @@ public final class ServerContext {
     private final AuditLog audit;
     private final QueryRegistry queries = new QueryRegistry();
     private final QueryCounters totals = new QueryCounters();
+    private final ClusterContact contact = new ClusterContact();
+
+    /** Three chores may wait for the store, and the fourth thread is for those that never wait. */
     private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
-            3,
+            4,
             new ThreadFactoryBuilder()
                     .setDaemon(true)
                     .setNameFormat("server-context-%d")
                     .build());
+
     private long enoughWorkersNanos = System.nanoTime();
 
     private interface PeriodicTask {
@@ -83,6 +92,23 @@ public final class ServerContext {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /**
+     * Keeps asking whether the store and the leading master answer.
+     *
+     * @param askStore returns once the store has answered, and otherwise throws
+     */
+    public void watchContact(Runnable askStore) {
+        Duration period = GatewaySetting.PATIENCE.duration(conf).dividedBy(ClusterContact.LOOKS);
+        watchContact("the store", period, () -> {
+            askStore.run();
+            return CompletableFuture.completedFuture(true);
+        });
+        if (!spark.isLocal()) {
+            watchContact("the leading master", period, new SparkMasterClient(spark)::isKnownToMaster);
+        }
+        every(period, contact::look);
     }
 
     public static ServerContext current() {
@@ -128,6 +154,10 @@ public final class ServerContext {
         return audit;
     }
 
+    public ClusterContact contact() {
+        return contact;
+    }
+
     public QueryRegistry queries() {
         return queries;
     }
@@ -148,6 +178,17 @@ public final class ServerContext {
         return workers.held() >= GatewaySetting.MIN_WORKERS.count(conf);
     }
 
+    private void watchContact(String part, Duration period, Supplier<CompletionStage<Boolean>> ask) {
+        contact.heard(part);
+        every(
+                period,
+                () -> ask.get().thenAccept(answered -> {
+                    if (answered) {
+                        contact.heard(part);
+                    }
+                }));
+    }
+
     /** Spark would let a job wait for executors for ever. */
     private void stopOverdue() {
         if (enoughWorkers()) {
@@ -156,9 +197,12 @@ public final class ServerContext {
         Duration lacking = Duration.ofNanos(System.nanoTime() - enoughWorkersNanos);
         Duration workerWait = GatewaySetting.WORKER_WAIT.duration(conf);
         Duration timeout = GatewaySetting.QUERY_TIMEOUT.duration(conf);
+        Optional<CodedFailure> cutOff = contact.whyCutOff();
         for (TrackedQuery query : queries.live()) {
             String user = query.request().user().name();
-            if (lacking.compareTo(workerWait) > 0 && query.elapsed().compareTo(workerWait) > 0) {
+            if (cutOff.isPresent()) {
+                query.stop(cutOff.get().code(), cutOff.get().message());
+            } else if (lacking.compareTo(workerWait) > 0 && query.elapsed().compareTo(workerWait) > 0) {
                 query.stop(
                         ErrorCode.TOO_FEW_WORKERS,
                         "After %d s this gateway has %d workers and needs %d: the others are down, or busy at another gateway. Try later."

@@ -41,7 +41,7 @@ public final class TrackedQuery {
         }
     }
 
-    private static final Duration ANNOUNCEMENT = Duration.ofSeconds(5);
+    private static final Duration ANNOUNCEMENT = Duration.ofSeconds(15);
     private static final QueryReport NO_JOIN = new QueryReport(
             new QueryEstimate(List.of(), List.of(), List.of()), List.of(), 0, 0, 0, ReductionReport.NONE);
 
@@ -62,8 +62,11 @@ public final class TrackedQuery {
     private volatile QueryEstimate estimate;
     private volatile CodedFailure failure;
 
-    /** Guarded by this, which is never held while calling the engine: the engine calls back. */
-    private boolean estimateTaken = true;
+    /**
+     * How many estimates have been made, sent to a client, and taken by one. They are guarded by this, which is never
+     * held while calling the engine: the engine calls back.
+     */
+    private int made, sent, taken;
 
     TrackedQuery(QuerySubmission request, String session, Optional<Instant> deadline) {
         this.deadline = deadline;
@@ -116,11 +119,18 @@ public final class TrackedQuery {
         }
     }
 
-    /** Returns early if there is an estimate that no client has taken, or the query has ended. */
-    public Status awaitStatus(Duration wait) throws InterruptedException {
+    /**
+     * Returns early if there is an estimate that no client has been sent, or the query has ended.
+     *
+     * @param confirms whether an estimate is taken only by the client's next call, which shows that the answer arrived
+     */
+    public Status awaitStatus(Duration wait, boolean confirms) throws InterruptedException {
         synchronized (this) {
-            await(wait, () -> !estimateTaken || !live());
-            estimateTaken = true;
+            taken = sent;
+            notifyAll();
+            await(wait, () -> sent < made || !live());
+            sent = made;
+            taken = confirms ? taken : sent;
             notifyAll();
         }
         return status();
@@ -200,10 +210,17 @@ public final class TrackedQuery {
         if (estimate == null || soFar.blocks().size() >= estimate.blocks().size()) {
             estimate = soFar;
         }
-        estimateTaken = false;
+        int number = ++made;
         notifyAll();
         try {
-            await(request.announce() ? ANNOUNCEMENT : Duration.ZERO, () -> estimateTaken);
+            BooleanSupplier mayGoOn = () -> !request.announce() || taken >= number || stopped.isDone();
+            await(ANNOUNCEMENT, mayGoOn);
+            if (!mayGoOn.getAsBoolean()) {
+                stop(
+                        ErrorCode.GATEWAY_UNAVAILABLE,
+                        "No client took the query's estimate within %d s, so its rows stay where they are. Run it again, and call status meanwhile."
+                                .formatted(ANNOUNCEMENT.toSeconds()));
+            }
         } catch (InterruptedException e) {
             // Whoever interrupted the thread knows why, which may be that another stage of the query has failed.
             Thread.currentThread().interrupt();

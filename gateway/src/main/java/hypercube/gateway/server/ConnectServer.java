@@ -21,6 +21,12 @@ final class ConnectServer {
     private static final int MAX_REQUEST_BYTES = 128 << 20;
     private static final int PING_SECONDS = 30;
 
+    /**
+     * A client that has been cut off goes on at another gateway, and waits there for the executors that its query still
+     * holds here. So this and the wait for the ping's answer must be well within that wait for workers.
+     */
+    private static final int SECONDS_UNTIL_PING = 10;
+
     private ConnectServer() {}
 
     static Server start(SparkContext spark, ServerContext serverContext) throws IOException {
@@ -30,7 +36,7 @@ final class ConnectServer {
                 .maxInboundMessageSize(MAX_REQUEST_BYTES)
                 .permitKeepAliveTime(1, TimeUnit.SECONDS)
                 .permitKeepAliveWithoutCalls(true)
-                .keepAliveTime(PING_SECONDS, TimeUnit.SECONDS)
+                .keepAliveTime(SECONDS_UNTIL_PING, TimeUnit.SECONDS)
                 .keepAliveTimeout(PING_SECONDS, TimeUnit.SECONDS)
                 .addService(ConnectService.start(spark));
         GatewaySetting.QUARANTINE_FOLDER

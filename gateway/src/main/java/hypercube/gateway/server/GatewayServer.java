@@ -79,9 +79,11 @@ public final class GatewayServer {
             } else if (!spark.isLocal() && pool.awaitsFirstExecutor()) {
                 return Optional.of("no executor has started yet");
             }
-            return watchdog.whyNotReady();
+            return serverContext.contact().whyNotReady().or(watchdog::whyNotReady);
         });
-        warmUp(SparkSession.active().newSession());
+        SparkSession session = SparkSession.active().newSession();
+        warmUp(session);
+        serverContext.watchContact(VersionCatalog.of(session).store()::requireReachable);
         warm.set(true);
         return spark;
     }

@@ -77,7 +77,11 @@ final class PlainQueryInterceptor extends Rule<LogicalPlan> {
         }
         var execution = ConnectExecution.ofThisThread(session.sparkContext());
         Consumer<QueryLifecycle> endWithIt = run -> execution.awaitEnd().ifPresentOrElse(run::fail, run::succeed);
-        admit(plan, execution.id(), "query", execution.sql(), run -> ENDINGS.execute(() -> endWithIt.accept(run)));
+        admit(plan, execution.id(), "query", execution.sql(), run -> {
+            // The limit ends with the thread.
+            run.limitPlanning();
+            ENDINGS.execute(() -> endWithIt.accept(run));
+        });
         return plan;
     }
 
@@ -89,6 +93,7 @@ final class PlainQueryInterceptor extends Rule<LogicalPlan> {
         var run = new QueryLifecycle(
                 serverContext, session, new QuerySubmission(id, user, user.name(), action, text, false));
         try {
+            serverContext.contact().failIfCutOff();
             run.pinVersion();
             run.admit();
             endLater.accept(run);

@@ -11,7 +11,11 @@ import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.spark.Hypercube;
+import hypercube.spark.scope.PlanningLimit;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -33,6 +37,7 @@ final class ExplainBatchProcedure {
             ExplainBatchProcedure::answer);
 
     private static final int PLANS_AT_ONCE = 8;
+    private static final Duration LONGEST_STEP = Duration.ofSeconds(20);
 
     private final ProcedureCall call;
     private final QueryLifecycle run;
@@ -70,7 +75,7 @@ final class ExplainBatchProcedure {
 
     private ProcedureResult explain(Map<String, String> texts) throws InterruptedException {
         // Only this thread reads the pinned version, so it analyses them all.
-        texts.forEach((name, sql) -> attempt(name, () -> queries.put(name, QueryAnalyzer.analyseForBatch(call, sql))));
+        texts.forEach((name, sql) -> attempt(name, () -> analyse(name, sql)));
         run.admit();
         optimiseAll();
         run.query().failIfStopped();
@@ -96,6 +101,12 @@ final class ExplainBatchProcedure {
         }
     }
 
+    private Object analyse(String name, String sql) {
+        Dataset<Row> query = QueryAnalyzer.analyseForBatch(call, sql);
+        queries.put(name, query);
+        return query;
+    }
+
     private Object optimise(String name) {
         Dataset<Row> query = queries.get(name);
         PlanDigest.of(query).ifPresent(digest -> digests.put(name, digest));
@@ -105,7 +116,11 @@ final class ExplainBatchProcedure {
     private void attempt(String name, Callable<?> step) {
         run.query().failIfStopped();
         try {
-            step.call();
+            PlanningLimit.within(LONGEST_STEP, step)
+                    .orElseThrow(() -> new CodedException(
+                            ErrorCode.CANCELLED,
+                            "Its planning had not ended after %d s, so it is left out."
+                                    .formatted(LONGEST_STEP.toSeconds())));
         } catch (Exception | StackOverflowError failure) {
             queries.remove(name);
             mistakes.put(name, CodedFailure.of(failure));

@@ -53,6 +53,7 @@ record Procedure(String name, String description, UserRole role, List<ProcedureP
                     .refused(call.user().name(), name, call.user().forbidden("call " + name));
         }
         try {
+            serverContext.contact().failIfCutOff();
             return body.answer(call);
         } catch (Throwable e) {
             // Spark answers an Error, such as a stack overflow, with the status of a broken connection.

@@ -74,7 +74,7 @@ record ProcedureCall(
         var run = new QueryLifecycle(
                 serverContext, session, new QuerySubmission(id, user, group, procedure.name(), text, flag("announce")));
         ProcedureResult answer;
-        try {
+        try (var limit = run.limitPlanning()) {
             answer = work.answer(run);
         } catch (Throwable thrown) {
             throw run.fail(thrown);

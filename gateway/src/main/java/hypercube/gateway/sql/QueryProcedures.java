@@ -8,6 +8,7 @@ import static org.apache.spark.sql.types.DataTypes.IntegerType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
 import hypercube.core.report.QueryEstimate;
+import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
 import hypercube.gateway.query.QueryLifecycle;
 import hypercube.gateway.query.TrackedQuery;
@@ -18,6 +19,8 @@ import hypercube.gateway.result.ResultParts;
 import hypercube.gateway.result.ResultPreview;
 import hypercube.gateway.result.ResultPublisher;
 import hypercube.spark.Hypercube;
+import hypercube.spark.scope.PlanningLimit;
+import java.time.Duration;
 import java.util.List;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.Row;
@@ -28,6 +31,7 @@ import org.apache.spark.sql.connector.catalog.procedures.ProcedureParameter;
 /** The procedures that take a query's text. */
 final class QueryProcedures {
     private static final int MAX_SHOWN_ROWS = 100_000;
+    private static final String CHECK_COLUMNS = "columns STRING, plan_digest STRING";
     private static final String RUN_COLUMNS = "report STRING, parquet BINARY";
     private static final ProcedureParameter SQL = required("sql", StringType);
     private static final ProcedureParameter ID = optional("id", StringType);
@@ -93,16 +97,28 @@ final class QueryProcedures {
                 : QueryAnalyzer.analyse(call.session(), call.text("sql"));
     }
 
-    private static ProcedureResult check(ProcedureCall call) throws Exception {
+    /** A batch waits for its checks. So a query that is slow to plan is left unchecked, and is planned when it runs. */
+    private static ProcedureResult check(ProcedureCall call) {
+        if (call.flag("expect")) {
+            return PlanningLimit.within(PlanningLimit.ForABatch(), () -> checked(call))
+                    .orElseGet(() -> ProcedureResult.row(CHECK_COLUMNS, null, null));
+        }
+        Duration limit =
+                GatewaySetting.PLANNING_TIMEOUT.duration(call.serverContext().conf());
+        return PlanningLimit.within(limit, () -> checked(call))
+                .orElseThrow(() -> QueryLifecycle.plannedTooLong().exception());
+    }
+
+    private static ProcedureResult checked(ProcedureCall call) {
         Dataset<Row> query = analyse(call);
         if (call.flag("expect")) {
             call.serverContext().workers().expect();
-            QueryLifecycle.onlyPlanning(call.session().sparkContext(), () -> Hypercube.expect(query));
+            QueryLifecycle.onlyPlanning(
+                    call.session().sparkContext(),
+                    () -> Hypercube.expect(query, call.user().mayDoAnything()));
         }
         return ProcedureResult.row(
-                "columns STRING, plan_digest STRING",
-                query.schema().toDDL(),
-                PlanDigest.of(query).orElse(null));
+                CHECK_COLUMNS, query.schema().toDDL(), PlanDigest.of(query).orElse(null));
     }
 
     private static ProcedureResult explain(ProcedureCall call, QueryLifecycle run, Dataset<Row> query)

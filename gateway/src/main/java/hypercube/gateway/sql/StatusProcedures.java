@@ -3,6 +3,7 @@ package hypercube.gateway.sql;
 import static hypercube.gateway.access.UserRole.ANALYST;
 import static hypercube.gateway.sql.Procedure.optional;
 import static hypercube.gateway.sql.Procedure.required;
+import static org.apache.spark.sql.types.DataTypes.BooleanType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 import static org.apache.spark.sql.types.DataTypes.StringType;
 
@@ -35,7 +36,10 @@ final class StatusProcedures {
                     "status",
                     "Gives a query's progress and its estimate so far.",
                     ANALYST,
-                    List.of(optional("id", StringType), optional("wait_millis", LongType)),
+                    List.of(
+                            optional("id", StringType),
+                            optional("wait_millis", LongType),
+                            optional("confirm", BooleanType)),
                     StatusProcedures::status),
             new Procedure(
                     "report",
@@ -73,7 +77,7 @@ final class StatusProcedures {
         if (query.isEmpty()) {
             return ProcedureResult.row(STATUS_COLUMNS, "unknown", "unknown", 0.0, null, null, null, null);
         }
-        TrackedQuery.Status status = query.get().awaitStatus(wait);
+        TrackedQuery.Status status = query.get().awaitStatus(wait, call.flag("confirm"));
         return ProcedureResult.row(
                 STATUS_COLUMNS,
                 status.state().word(),
@@ -154,12 +158,13 @@ final class StatusProcedures {
 
     private static ProcedureResult gateway(ServerContext serverContext) {
         return ProcedureResult.row(
-                "name STRING, executors INT, running INT, queued INT, machines INT, cores INT",
+                "name STRING, executors INT, running INT, queued INT, machines INT, cores INT, ready BOOLEAN",
                 GatewaySetting.NAME.text(serverContext.conf()),
                 serverContext.workers().held(),
                 serverContext.queries().count(TrackedQuery.State.RUNNING),
                 serverContext.queries().count(TrackedQuery.State.QUEUED),
                 serverContext.workers().machines(),
-                serverContext.workers().cores());
+                serverContext.workers().cores(),
+                serverContext.contact().whyNotReady().isEmpty());
     }
 }

@@ -12,6 +12,7 @@ import static org.apache.spark.sql.types.DataTypes.createArrayType;
 import static org.apache.spark.sql.types.DataTypes.createMapType;
 
 import com.google.common.collect.Maps;
+import hypercube.gateway.access.SessionSettingsGuard;
 import hypercube.store.ExpiryResult;
 import hypercube.store.LoadSpec;
 import hypercube.store.ReferenceDataGenerator;
@@ -215,6 +216,9 @@ final class StoreProcedures {
                 .or(() -> store(call).latest().map(LoadVersion::number))
                 .orElseThrow(() -> new CodedException(ErrorCode.UNKNOWN_VERSION, "Nothing has been loaded yet."));
         store(call).keep(version, pinName(call), Duration.ofHours(call.number("hours", 24, 1, MAX_PIN_HOURS)));
+        if (call.find("name", String.class).isEmpty()) {
+            call.session().conf().set(SessionSettingsGuard.PIN, ownPin(call));
+        }
         call.session().conf().set(VersionCatalog.VERSION, version);
         VersionScope.unsettle(call.session().sparkContext());
         return ProcedureResult.row("version BIGINT", version);
@@ -237,8 +241,13 @@ final class StoreProcedures {
 
     /** A pin with a name of its own can be renewed or let go from another session, on any gateway. */
     private static String pinName(ProcedureCall call) {
-        return call.user().name() + "/"
-                + call.find("name", String.class).orElse(call.session().sessionUUID());
+        return call.user().name() + "/" + call.find("name", String.class).orElseGet(() -> ownPin(call));
+    }
+
+    private static String ownPin(ProcedureCall call) {
+        return call.session()
+                .conf()
+                .get(SessionSettingsGuard.PIN, call.session().sessionUUID());
     }
 
     private static ProcedureResult expire(ProcedureCall call) {

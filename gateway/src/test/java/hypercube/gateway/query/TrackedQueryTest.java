@@ -9,11 +9,14 @@ import hypercube.core.report.QueryEstimate;
 import hypercube.gateway.access.User;
 import hypercube.spark.Hypercube;
 import hypercube.store.error.CodedException;
-import hypercube.testing.KnownIssue;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.classic.SparkSession;
 import org.junit.jupiter.api.Tag;
@@ -33,12 +36,24 @@ class TrackedQueryTest {
 
     /** A client that was cut off meanwhile adopts the result, and has then never seen an estimate. */
     @Test
-    @KnownIssue(name = "estimate-told-to-nobody", failsWith = "The rows were let go")
     void anAnnouncedQueryMovesNoRowUntilItsEstimateIsTaken() {
         var query = new TrackedQuery(
                 new QuerySubmission("1", User.operator("ann"), "ann", "run", "", true), "", Optional.empty());
         var estimate = new QueryEstimate(List.of(), List.of(), List.of());
         assertThrows(CodedException.class, () -> query.estimated(estimate), "The rows were let go");
+    }
+
+    /** The answer to a status may be lost on its way. */
+    @Test
+    void anEstimateIsTakenOnlyWhenAClientThatConfirmsAsksAgain() throws Exception {
+        var query = new TrackedQuery(
+                new QuerySubmission("1", User.operator("ann"), "ann", "run", "", true), "", Optional.empty());
+        var held =
+                CompletableFuture.runAsync(() -> query.estimated(new QueryEstimate(List.of(), List.of(), List.of())));
+        assertTrue(query.awaitStatus(Duration.ofMinutes(1), true).estimate().isPresent());
+        assertThrows(TimeoutException.class, () -> held.get(200, TimeUnit.MILLISECONDS));
+        query.awaitStatus(Duration.ZERO, true);
+        held.get();
     }
 
     /** The engine's lock holds the status up where it reads the phase, which may turn to joining meanwhile. */

@@ -7,8 +7,12 @@ import scala.concurrent.duration._
 import hypercube.core.reduce.CoverSelector
 import hypercube.spark.recognise.scans.ScanGraph
 
-/** The joins that one session expects to run. The first of them to run has a layout and covering queries chosen for them all. */
-private final class Batch {
+/**
+ * The joins that one session expects to run. The first of them to run has a layout and covering queries chosen for them all.
+ *
+ * @param hasPriority whether it gets a layout whatever the batches without priority hold
+ */
+private final class Batch(val hasPriority: Boolean) {
   private val choosing = new ReentrantLock
   private var unplanned = Vector.empty[ScanGraph]
   private var planned = Vector.empty[ScanGraph]

@@ -23,8 +23,10 @@ import org.slf4j.LoggerFactory
 private final class ClusterLayout(runtime: DriverRuntime, val definition: LayoutDefinition) {
   private var current: Option[CompletableFuture[LayoutGeneration]] = None
   private var users = 0
+  private var usersWithPriority = 0
   private var isRetired = false
   @volatile private var restsUntil = Deadline.now
+  @volatile private var claimedUntil = Deadline.now
 
   /** Executors that could not reach each other, and until when they are left out. */
   private val cutOff = new ConcurrentHashMap[String, Deadline]().asScala
@@ -41,6 +43,13 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
 
   def isInUse: Boolean = synchronized(users > 0)
 
+  def isUsedWithPriority: Boolean = synchronized(usersWithPriority > 0)
+
+  /** Whether a batch that has priority has wanted it lately, and so may be between two queries. */
+  def isClaimed: Boolean = claimedUntil.hasTimeLeft()
+
+  def claim(): Unit = claimedUntil = ClusterLayout.Claim.fromNow
+
   /** Starts to build it if need be. It fails only after several tries. */
   def generation(): CompletableFuture[LayoutGeneration] = synchronized {
     if (current.forall(building => building.isDone && built(building).forall(_.isLost))) {
@@ -50,9 +59,16 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   }
 
   /** Keeps it from being dropped, even if it is retired, until the result is closed. */
-  def use(): AutoCloseable = {
-    synchronized(users += 1)
-    () => change(users -= 1)
+  def use(hasPriority: Boolean): AutoCloseable = {
+    def count(more: Int): Unit = {
+      users += more
+      if (hasPriority) {
+        usersWithPriority += more
+        claim()
+      }
+    }
+    synchronized(count(1))
+    () => change(count(-1))
   }
 
   /** Frees its memory once nobody uses it. */
@@ -113,6 +129,7 @@ private object ClusterLayout {
   private val Tries = 4
   private val RetryPause = 1.second
   private val Rest = 1.minute
+  private val Claim = 1.minute
   private val RememberedPredicates = 4096
   private val log = LoggerFactory.getLogger(classOf[ClusterLayout])
 

@@ -42,12 +42,15 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
   private val batches = new WeakHashMap[SparkSession, Batch]
   private val designing = new ReentrantLock
   @volatile private var layouts = List.empty[ClusterLayout]
+
+  /** Those that have lost their place while a query used them. Each is freed when its last query ends. */
+  private var displaced = List.empty[ClusterLayout]
   @volatile private var capacity = ClusterSize(1, 1, 0, 0)
 
   def batchOf(session: SparkSession): Option[Batch] = batches.synchronized(Option(batches.get(session)))
 
-  def expect(session: SparkSession, join: ScanGraph): Unit =
-    batches.synchronized(batches.computeIfAbsent(session, _ => new Batch)).expect(join)
+  def expect(session: SparkSession, join: ScanGraph, hasPriority: Boolean): Unit =
+    batches.synchronized(batches.computeIfAbsent(session, _ => new Batch(hasPriority))).expect(join)
 
   /** Of those that are built, the one that has most of these tables. */
   def readyFor(tables: Set[TableSnapshot]): Option[ClusterLayout] = {
@@ -64,7 +67,7 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
       val cluster = clusterSize
       capacity = cluster
       val layout = findOrDesign(session, joins, cluster, conf)
-      layout.foreach(keep)
+      layout.foreach(keep(_, batchOf(session).forall(_.hasPriority)))
       layout
     } finally designing.unlock()
   }
@@ -76,19 +79,27 @@ private final class LayoutCache private (private val runtime: DriverRuntime) {
   /**
    * Whether the layout has a place. Those that were wanted longest ago make room for it on the heap, but none that a
    * query is using, so that one batch cannot take the layout from under another.
+   *
+   * A batch that has priority gives way only to others that have it, and its layout keeps its place between its queries.
+   * The queries on a layout that it displaces go on, and until they end the batches without priority get no new layout.
    */
-  def keep(wanted: ClusterLayout): Boolean = synchronized {
-    val (used, idle) = layouts.filter(_ ne wanted).partition(_.isInUse)
-    val all = wanted :: used ::: idle
+  def keep(wanted: ClusterLayout, hasPriority: Boolean): Boolean = synchronized {
+    displaced = displaced.filter(layout => layout.isInUse && !layouts.contains(layout))
+    val (used, idle) = layouts.filter(_ ne wanted).partition { layout =>
+      if (hasPriority) layout.isUsedWithPriority else layout.isInUse || layout.isClaimed
+    }
+    val all = wanted :: used ::: idle.sortBy(!_.isInUse)
     def within(bytes: Long) = all.map(_.definition.bytes).scanLeft(0L)(_ + _).tail.count(_ <= bytes)
     val fitting = within(capacity.heapBytes).max(within(capacity.layoutBytes).min(1 + used.size))
     val (kept, dropped) = all.splitAt(fitting.min(LayoutCache.MostLayouts).max(1))
-    val hasRoom = kept.size > used.size
+    val hasRoom = kept.size > used.size && (hasPriority || displaced.isEmpty)
     if (hasRoom) {
       layouts = kept
       wanted.reinstate()
       dropped.foreach(_.retire())
+      displaced ++= dropped.filter(_.isInUse)
     }
+    if (hasPriority) wanted.claim()
     layouts.contains(wanted)
   }
 

@@ -10,6 +10,7 @@ import hypercube.core.tile._
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.{DriverRuntime, HypercubeConf}
 import hypercube.spark.recognise.scans.ScanGraph
+import hypercube.spark.scope.PlanningLimit
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.classic.SparkSession
 
@@ -35,7 +36,7 @@ private final class LayoutPreview(
   private val tables = built.fold(samples.zip(definition.tables).map { case (rows, table) =>
     TableSummary.of(rows, table.copies.spec.orderColumn)
   })(_.tables)
-  private val selectivity = new SampledSelectivity(samples.asJava)
+  private val selectivity = new SampledSelectivity(samples.asJava, PlanningLimit.within(PlanningLimit.ForABatch, _))
   private val settings = SessionSettings.of(session)
 
   /** It numbers the filters, so that those of a batch that is running on the layout keep their numbers. */

@@ -13,7 +13,7 @@ import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeConf, QueryListener, ReductionProgress}
 import hypercube.spark.recognise.RepeatedChoices
 import hypercube.spark.recognise.scans.{OpenBlock, OpenedPlan, ScanGraph}
-import hypercube.spark.scope.QueryScope
+import hypercube.spark.scope.{PlanningLimit, QueryScope}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
@@ -36,6 +36,7 @@ private[spark] final class QueryReducer(
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val cache = LayoutCache.of(session.sparkContext)
   private val batch = cache.batchOf(session)
+  private val hasPriority = batch.exists(_.hasPriority)
   private val settings = SessionSettings.of(session)
   private val progress = new ReductionProgress
 
@@ -55,7 +56,7 @@ private[spark] final class QueryReducer(
       layout <- layoutFor(opened).filterOrElse(mayHelp(graph, _), None)
       folded = new ScalarSubqueries(session, scope).foldedInto(opened)
       known = if (folded eq opened) graph else ScanGraph.of(folded)
-      reduced <- Using.resource(layout.use())(_ => reduce(folded, known, layout, QueryReducer.Tries))
+      reduced <- Using.resource(layout.use(hasPriority))(_ => reduce(folded, known, layout, QueryReducer.Tries))
     } yield reduced
   } catch {
     case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
@@ -73,7 +74,7 @@ private[spark] final class QueryReducer(
       listener.heldBack { chosen = own.layout(choose) }
       chosen
         .filterOrElse(_.isWorthAwaiting, "the batch's layout could not be kept")
-        .filterOrElse(cache.keep, "other batches are using the memory for layouts")
+        .filterOrElse(cache.keep(_, hasPriority), "other batches are using the memory for layouts")
         .left
         .map(Some(_))
     case None => cache.readyFor(OpenedPlan.tablesOf(opened).toSet).toRight(None)
@@ -170,7 +171,8 @@ private[spark] final class QueryReducer(
           .filter(_.hasLinks)
           .map[ReductionPlan](_.plan(generation.tables, limits(layout, coversOthers = false)))
           .toList
-        val selectivity = new SampledSelectivity(generation.samples.asJava)
+        val selectivity =
+          new SampledSelectivity(generation.samples.asJava, PlanningLimit.within(PlanningLimit.ForABatch, _))
         plans.parallelStream.forEach(_.atoms.forEach(selectivity.applyAsDouble(_)))
         new CoverSelector(
           plans,
@@ -186,7 +188,7 @@ private[spark] final class QueryReducer(
       plan: ReductionPlan,
       cover: Option[CoveringQuery],
       temporary: Seq[TemporaryTable]) = {
-    val reduction = new Reduction(layout, plan, cover, temporary)
+    val reduction = new Reduction(layout, hasPriority, plan, cover, temporary)
     try (reduction, reduction.on(generation).get(), cover)
     catch {
       case failure: Exception =>
@@ -228,8 +230,8 @@ private[spark] object QueryReducer {
   private val SingleCellBytes = 300L << 20
 
   /** Notes the query as one of its session's batch. */
-  def expect(session: SparkSession, optimised: LogicalPlan): Unit =
-    graphsOf(session, optimised).foreach(LayoutCache.of(session.sparkContext).expect(session, _))
+  def expect(session: SparkSession, optimised: LogicalPlan, hasPriority: Boolean): Unit =
+    graphsOf(session, optimised).foreach(LayoutCache.of(session.sparkContext).expect(session, _, hasPriority))
 
   /** One for the query, and one for each subquery and computed input, where a scan can thin another. */
   private[batch] def graphsOf(session: SparkSession, optimised: LogicalPlan): Seq[ScanGraph] =

@@ -26,13 +26,14 @@ private final case class ReductionRun(
  */
 private final class Reduction(
     layout: ClusterLayout,
+    hasPriority: Boolean,
     plan: ReductionPlan,
     cover: Option[CoveringQuery],
     val temporary: Seq[TemporaryTable]) {
   private var current: Option[Attempt] = None
 
   private final class Attempt(generation: CompletableFuture[LayoutGeneration]) {
-    private val holds = temporary.map(_.use()) :+ layout.use()
+    private val holds = temporary.map(_.use()) :+ layout.use(hasPriority)
     private val released = new CompletableFuture[Unit]
 
     val run: CompletableFuture[ReductionRun] = generation.thenCompose { built =>

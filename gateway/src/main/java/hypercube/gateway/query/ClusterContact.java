@@ -1,0 +1,56 @@
+package hypercube.gateway.query;
+
+import hypercube.gateway.CodedFailure;
+import hypercube.store.error.ErrorCode;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Whether a gateway still reaches the parts of the cluster that it cannot work without.
+ *
+ * <p>Silence is counted in looks, so time for which the gateway was frozen or starved does not count. After one patience
+ * the gateway is unready, which only steers new clients. It is cut off after three, which no failover takes.
+ */
+public final class ClusterContact {
+    /** How many looks make one patience. */
+    static final int LOOKS = 12;
+
+    private static final int LOOKS_UNTIL_CUT_OFF = 3 * LOOKS;
+
+    private final Map<String, Integer> silentLooks = new TreeMap<>();
+
+    /** Notes an answer. A part is watched from its first. */
+    synchronized void heard(String part) {
+        silentLooks.put(part, 0);
+    }
+
+    synchronized void look() {
+        silentLooks.replaceAll((part, looks) -> Math.min(looks + 1, LOOKS_UNTIL_CUT_OFF));
+    }
+
+    public Optional<String> whyNotReady() {
+        return silentFor(LOOKS).map(part -> "it cannot reach " + part);
+    }
+
+    /** Throws what makes a client go to another gateway. */
+    public void failIfCutOff() {
+        Optional<CodedFailure> why = whyCutOff();
+        if (why.isPresent()) {
+            throw why.get().exception();
+        }
+    }
+
+    Optional<CodedFailure> whyCutOff() {
+        return silentFor(LOOKS_UNTIL_CUT_OFF)
+                .map(part -> new CodedFailure(
+                        ErrorCode.GATEWAY_UNAVAILABLE,
+                        "The gateway cannot reach %s. Try another gateway, or later.".formatted(part)));
+    }
+
+    private synchronized Optional<String> silentFor(int looks) {
+        return silentLooks.keySet().stream()
+                .filter(part -> silentLooks.get(part) >= looks)
+                .findFirst();
+    }
+}

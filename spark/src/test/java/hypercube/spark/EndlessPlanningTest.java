@@ -1,0 +1,58 @@
+package hypercube.spark;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import hypercube.spark.fuzz.Snapshots;
+import hypercube.spark.scope.PlanningLimit;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Matching the text takes years, and nothing in it looks at an interrupt. */
+@Tag("slow")
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class EndlessPlanningTest {
+    private static final String TEXT = "'" + "a".repeat(60) + "!'";
+    private static final String MATCHES = " RLIKE '^(.*a){30}$'";
+
+    @Test
+    void planningEndsAtTheLimit() {
+        var query = LocalSpark.session().sql("SELECT " + TEXT + MATCHES);
+        assertEquals(
+                Optional.empty(), PlanningLimit.within(Duration.ofMillis(100), query.queryExecution()::optimizedPlan));
+    }
+
+    @Test
+    void planningEndsWhenItsQueryIsGivenUp() {
+        var query = LocalSpark.session().sql("SELECT " + TEXT + MATCHES);
+        var planning = new FutureTask<>(() -> {
+            try (var limit = PlanningLimit.watch(Duration.ofDays(1), () -> true, () -> {})) {
+                return query.queryExecution().optimizedPlan();
+            }
+        });
+        new Thread(planning).start();
+        assertInstanceOf(
+                ThreadDeath.class,
+                assertThrows(ExecutionException.class, planning::get).getCause());
+    }
+
+    /** Covering queries are chosen by what every query's filters leave of a sample. */
+    @Test
+    void anEndlessFilterHoldsUpNoOtherQueryOfItsBatch() {
+        var spark = LocalSpark.session(Map.of("spark.hypercube.eager", true));
+        Snapshots.hold(spark.sql("SELECT id, concat(%s, id) AS memo FROM range(100)".formatted(TEXT)), 2)
+                .createOrReplaceTempView("t");
+        String join = "SELECT count(*) FROM t a JOIN t b ON a.id = b.id WHERE ";
+        Hypercube.expect(spark.sql(join + "a.memo" + MATCHES));
+        Hypercube.expect(spark.sql(join + "a.id < 7"));
+        Outcome.of(spark, join + "a.id < 7").assertAnswer(new Answer(List.of("7")));
+    }
+}
