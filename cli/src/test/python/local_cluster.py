@@ -21,6 +21,9 @@ LAUNCHER = Path(__file__).resolve().parents[4] / "hypercube"
 TRIANGLES = """SELECT count(*) FROM edges x JOIN edges y ON x.dst = y.src
                JOIN edges z ON y.dst = z.src AND z.dst = x.src"""
 
+# A session that is collected takes the locks of the client's pool of threads, and deadlocks a thread that holds one.
+SparkSession.__del__ = lambda session: None
+
 
 def triangles(edges):
     copies = collections.Counter(edges)
