@@ -45,6 +45,11 @@ LAYERED = {
 BULKY = read_queries("queries/bulky")
 # These use chance or name a column twice, and still have only one right answer.
 CHOOSING = read_queries("queries/choosing")
+# These have outer and semi joins, blocks within blocks, and the wide rows of `memos`.
+AWKWARD = read_queries("queries/awkward")
+# These have no answer, or none that could be computed. The first word of a name is bad, endless or greedy.
+UNRULY = read_queries("queries/unruly")
+UNRULY_ANALYST = "unruly"
 # These are asked only when the faults are over.
 AUDIT = read_queries("queries/audit")
 OUTLINES = {
@@ -64,6 +69,12 @@ OUTLINES = {
     "salted": Outline(blocks=0, rounds=0),
     "totals": Outline(blocks=0, rounds=0),
     "bursts": Outline(blocks=0, rounds=0),
+    "left": Outline(blocks=0, rounds=0, left_to_spark=("LEFT OUTER", "LEFT OUTER")),
+    "full": Outline(blocks=2, left_to_spark=("FULL OUTER",)),
+    "closed": Outline(left_to_spark=("LEFT SEMI",)),
+    "nested": Outline(blocks=4, rounds=4),
+    "scalars": Outline(blocks=3, rounds=3),
+    "widened": Outline(left_to_spark=("LEFT OUTER",)),
 }
 # Queries that differ only in a constant, which a night may start from one covering query.
 KIN = {
@@ -116,7 +127,15 @@ CONTENTS = """
 
 
 def sql(name):
-    return CONTENTS if name == "contents" else (QUERIES | KIN | COMPOUND | SELECTIVE | LAYERED | BULKY | CHOOSING | AUDIT)[name]
+    good = QUERIES | KIN | COMPOUND | SELECTIVE | LAYERED | BULKY | CHOOSING | AWKWARD | AUDIT
+    return CONTENTS if name == "contents" else good[name]
+
+
+def did_all_that_can_be_done(night):
+    """Whether the night is complete, or ended with exit code 1 and lacks only the unruly analyst's results."""
+    queries = (night.reply.get("summary") or {}).get("queries", [])
+    lacking = {(query.get("analyst"), query["status"]) for query in queries if query["status"] != "complete"}
+    return night.complete or night.reply.get("exit") == 1 and lacking == {(UNRULY_ANALYST, "failed")}
 
 
 def outline(name):

@@ -6,6 +6,8 @@ from pathlib import Path
 
 import duckdb
 
+import workload
+
 
 @dataclasses.dataclass(frozen=True)
 class Answer:
@@ -38,7 +40,8 @@ def collect(history, versions):
         readable = versions.readable(starts[0].began, pinned.ended) if pinned else []
         allowed = [version for version in readable if version == pinned.reply["summary"].get("version")]
         for folder in sorted((results / name).glob("[!._]*/[!._]*")):
-            yield Answer(f"{name}/{folder.name}", folder.name, folder, published_report(folder) or {}, allowed)
+            if folder.parent.name != workload.UNRULY_ANALYST:
+                yield Answer(f"{name}/{folder.name}", folder.name, folder, published_report(folder) or {}, allowed)
 
 
 def nights(history):

@@ -90,14 +90,14 @@ def reported_joins(history):
 
 
 def night_runs(history):
-    """Each run of each query of each night, once, as (label, began, ended, its fields).
+    """Each run of each good query of each night, once, as (label, began, ended, its fields).
 
     At a URL, a run may find the result that an earlier run has published unseen. If the night takes that, nothing failed.
     """
     for name, starts in nights(history).items():
         summary = next((start.reply["summary"] for start in reversed(starts) if start.reply.get("summary")), {})
         for query in summary.get("queries", []):
-            for run in query.get("runs", []):
+            for run in query.get("runs", []) if query.get("analyst") != workload.UNRULY_ANALYST else []:
                 found_result = (run.get("error") or {}).get("code") == "OUTPUT_EXISTS"
                 if found_result and starts[0].sent.get("url") and query["status"] == "complete":
                     run = run | {"error": None}
@@ -106,9 +106,9 @@ def night_runs(history):
 
 
 def ledgers(history):
-    """Every count of shuffled rows that a client was given, as (label, began, ended, rows, estimate)."""
+    """Every count of shuffled rows that a client was given, also for a query that failed, as (label, began, ended, rows, estimate)."""
     for query in history.of("query"):
-        report = query.reply.get("report") or {}
+        report = query.reply.get("ledger") or query.reply.get("report") or {}
         if report.get("shuffled_rows"):
             rows, when = report["shuffled_rows"], (query.began, query.ended)
             yield str(query), *when, rows, report["estimated_rows"]
@@ -170,6 +170,13 @@ def the_estimate_that_is_told_is_the_one_that_binds(case):
                     yield f"{query} announced {told}, {reported}"
 
 
+def explain_gives_the_querys_estimate(case):
+    """Both were asked for the same version and workers, and without a reduction."""
+    for query, report in reported_joins(case.history):
+        if query.reply.get("explained", report["estimated_rows"]) != report["estimated_rows"]:
+            yield f"{query} estimated {report['estimated_rows']} rows, and explain {query.reply['explained']}"
+
+
 def each_block_is_one_counted_round(case):
     """No inner join is left to Spark, and none is left out of the estimate or of the ledger."""
     for answer in case.answers:
@@ -190,5 +197,6 @@ CHECKS = (
     shuffled_rows_stay_within_the_estimate,
     the_estimate_comes_first,
     the_estimate_that_is_told_is_the_one_that_binds,
+    explain_gives_the_querys_estimate,
     each_block_is_one_counted_round,
 )

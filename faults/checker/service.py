@@ -2,6 +2,7 @@
 
 import math
 
+import workload
 from checker.estimates import night_runs
 
 
@@ -17,7 +18,8 @@ def cluster_faults(case, began, ended):
 def failures(case):
     """Whatever the cluster did not complete, as (kind, label, reason, the faults at the time)."""
     for request in case.history.requests:
-        if request.outcome not in ("complete", "killed", "hung"):
+        is_own_fault = request.kind == "unruly" or request.kind == "night" and workload.did_all_that_can_be_done(request)
+        if request.outcome not in ("complete", "killed", "hung") and not is_own_fault:
             yield request.kind, request, reason(request), cluster_faults(case, request.began, request.ended)
     for label, began, ended, run in night_runs(case.history):
         faults = case.history.faults_between(began, ended if run.get("seconds") else math.inf)
@@ -92,8 +94,11 @@ def failures_are_reported_as_documented(case):
     for request in case.history.requests:
         if "exit" in request.reply:
             code, report = request.reply["exit"], request.reply["report"]
-            if code not in ((0, 1, 3, 4) if request.kind == "load" else (0, 1, 3)):
+            if code not in {"load": (0, 1, 3, 4), "unruly": (0, 1, 2, 3)}.get(request.kind, (0, 1, 3)):
                 yield f"{request} was good input, and ended with exit code {code}: {reason(request)}"
+            elif request.kind == "estimate" and not code:
+                if "estimated_rows" not in (report or {}):
+                    yield f"{request} ended with exit code 0, and printed {report}"
             elif (
                 not report
                 or report.get("status") != ("failed" if code else "complete")
@@ -101,6 +106,21 @@ def failures_are_reported_as_documented(case):
                 and "error" not in report
             ):
                 yield f"{request} ended with exit code {code}, and printed {report}"
+
+
+def an_unruly_query_fails_for_its_own_reason(case):
+    """Only a fault is a reason to try it again. A greedy query may have its answer, and no other can."""
+    for request in case.history.of("unruly"):
+        if request.complete and not request.sent["name"].startswith("greedy"):
+            yield f"{request} has no answer, and was called complete"
+        code = ((request.reply.get("report") or {}).get("error") or {}).get("code")
+        if request.outcome == "refused" or code in ("WORKERS_LOST", "SLACK_EXHAUSTED"):
+            if not cluster_faults(case, request.began, request.ended):
+                yield f"{request} met no fault, and is to be tried again: {reason(request)}"
+    for night in case.history.of("night"):
+        for result in night.reply.get("published", ()):
+            if result.startswith((f"{workload.UNRULY_ANALYST}/bad", f"{workload.UNRULY_ANALYST}/endless")):
+                yield f"{night} published {result}, which has no answer"
 
 
 def nothing_hangs(case):
@@ -120,5 +140,6 @@ CHECKS = (
     a_broken_connection_is_never_a_plain_failure,
     losing_one_machine_fails_no_night,
     failures_are_reported_as_documented,
+    an_unruly_query_fails_for_its_own_reason,
     nothing_hangs,
 )

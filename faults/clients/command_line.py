@@ -55,6 +55,23 @@ class CommandLine:
             request.reply = self._run(request, "query", *options, "--", workload.sql(name))
         return request
 
+    def explain(self, name, version, workers):
+        with self.recorder.request("estimate", self.name, name=name, version=version, workers=workers) as request:
+            options = ["--version", version, "--workers", workers, "--no-reduce"]
+            request.reply = self._run(request, "explain", *options, "--", workload.sql(name))
+        return request
+
+    def unruly(self, name, patience=None):
+        """The client is killed when its patience, in seconds, is over."""
+        with self.recorder.request("unruly", self.name, name=name, patience=patience) as request:
+            reply = self._run(request, "query", "--", workload.UNRULY[name], limit_seconds=patience or HANG_SECONDS)
+            request.reply = reply | {"outcome": "killed"} if patience and reply["outcome"] == "hung" else reply
+        return request
+
+    def restore(self, request, home):
+        """Reads the newest version of the embedded store there whole."""
+        return self._run(request, "query", "--", workload.CONTENTS, home=home)
+
     def night(self, name, queries, url=None, **settings):
         """Starts the night, or resumes it. The reply identifies each local result's file, to show that none is replaced."""
         out = self.recorder.folder / "results" / name
@@ -89,10 +106,11 @@ class CommandLine:
         process.kill()
         return process.wait() < 0
 
-    def _run(self, request, command, *words, limit_seconds=HANG_SECONDS, script=None):
+    def _run(self, request, command, *words, limit_seconds=HANG_SECONDS, script=None, home=None):
         """A command that is given a script has no report, and its reply has what it printed as `output`."""
+        store = ("--home", home) if home else ("--connect", self.connect)
         process = self.running[request.id] = subprocess.Popen(
-            [self.launcher, command, "--connect", self.connect, *["--json"] * (not script), *map(str, words)],
+            [self.launcher, command, *store, *["--json"] * (not script), *map(str, words)],
             stdin=script and subprocess.PIPE,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,

@@ -123,7 +123,7 @@ class Traffic:
             start = self.command_line.night(name, queries, url, **settings)
             if url:
                 self._survey(start, results)
-            if start.complete or time.time() > deadline:
+            if workload.did_all_that_can_be_done(start) or time.time() > deadline:
                 return
             time.sleep(1)
 
