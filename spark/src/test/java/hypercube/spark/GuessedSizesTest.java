@@ -4,11 +4,20 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.tile.ColumnarRows;
+import hypercube.spark.batch.ClusterSize;
+import hypercube.spark.batch.LayoutDesigner;
+import hypercube.spark.batch.QueryReducer$;
+import hypercube.spark.batch.SurvivorScan;
+import hypercube.spark.driver.HypercubeSettings$;
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.testing.KnownIssue;
+import java.nio.file.Path;
+import java.util.function.LongPredicate;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.SparkPlan;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What must fit in memory is sized by the rows that it will really hold. */
 @Tag("slow")
@@ -16,7 +25,6 @@ class GuessedSizesTest {
     private final SparkSession spark = LocalSpark.session();
 
     @Test
-    @KnownIssue(name = "wide-rows-are-copied", failsWith = "A gigabyte of text is copied")
     void onlyAnInputThatIsSmallInBytesIsCopied() {
         assertTrue(isCopied(10));
         assertFalse(isCopied(10_000), "A gigabyte of text is copied");
@@ -24,7 +32,6 @@ class GuessedSizesTest {
 
     /** The filter keeps 4 MB, which the table's average row makes 100 kB. */
     @Test
-    @KnownIssue(name = "wide-survivors", failsWith = "One task gathers four times its memory")
     void aSingleCellIsSizedByItsOwnRows() {
         spark.conf().set("spark.hypercube.cellMemory", 1_000_000);
         Snapshots.define(spark, "t", """
@@ -37,7 +44,6 @@ class GuessedSizesTest {
     }
 
     @Test
-    @KnownIssue(name = "unsampled-hub", failsWith = "The hub is missed")
     void aLayoutSplitsAHubWhereverItsRowsLie() {
         spark.conf().set("spark.hypercube.eager", true);
         spark.conf().set("spark.hypercube.shards", 4);
@@ -45,10 +51,91 @@ class GuessedSizesTest {
         assertEquals(1, heavyKeysOf("id >= 16000"), "The hub is missed");
     }
 
+    /** The gateway could not hold what they gather. */
+    @Test
+    void whatAnAggregateGathersIsNotCopied() {
+        var accounts =
+                "SELECT id, %s AS notes FROM (SELECT id %% 1000 AS id, rpad(id, %d, 'x') AS text FROM range(100000)) GROUP BY id";
+        assertTrue(isCopied(accounts.formatted("max(text)", 10)));
+        assertFalse(isCopied(accounts.formatted("listagg(text)", 10_000)));
+    }
+
+    @Test
+    void longArraysAndWideStructsAreNotCopied() {
+        var sql =
+                "SELECT max(a.notes::STRING || t.id) FROM range(2000000) t JOIN (SELECT id, %s AS notes FROM range(100000)) a ON a.id = t.id DIV 20";
+        assertTrue(staysInPlace(sql.formatted("array_repeat(id, 2)")));
+        assertFalse(staysInPlace(sql.formatted("array_repeat(id, 1000)")));
+        assertFalse(staysInPlace(sql.formatted("map(id, struct(id, rpad(id, 10000, 'x')))")));
+    }
+
+    /** Five million equal keys take a few kilobytes there. */
+    @Test
+    void aSmallFileOfManyRowsIsNotCopied(@TempDir Path folder) {
+        var sql = "SELECT max(a.id + t.id) FROM range(2000000) t JOIN parquet.`%s` a ON a.id = t.id DIV 20";
+        for (int rows : new int[] {1000, 5_000_000}) {
+            var file = folder.resolve("rows" + rows).toString();
+            spark.range(0, rows, 1, 1).selectExpr("7L AS id").write().parquet(file);
+            assertEquals(rows == 1000, staysInPlace(sql.formatted(file)));
+        }
+    }
+
+    /** Spark chooses by this size whether to broadcast one side of an outer join. */
+    @Test
+    void wideSurvivorsAreReadInSmallChunksAndSayHowLargeTheyAre() {
+        spark.conf().set("spark.hypercube.cellMemory", 1_000_000);
+        spark.conf().set("spark.hypercube.shards", 1);
+        Snapshots.define(
+                spark,
+                "t",
+                "SELECT id AS src, id * 7 % 1000 AS dst, id || repeat('x', 20000) AS memo FROM range(1000)");
+        spark.conf().set("spark.sql.adaptive.enabled", false);
+        var query = spark.sql("SELECT b.memo FROM t a LEFT JOIN t b ON a.dst = b.src");
+        Hypercube.expect(query);
+        try (var scope = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {})) {
+            var reduced = (SparkPlan)
+                    query.queryExecution().executedPlan().innerChildren().head();
+            var wide =
+                    (SurvivorScan) reduced.collectLeaves().last().logicalLink().get();
+            assertTrue(wide.computeStats().sizeInBytes().toLong() > 20_000_000);
+            assertTrue(wide.rows().toJavaRDD().map(ColumnarRows::size).collect().stream()
+                    .allMatch(rows -> rows < 250));
+        }
+    }
+
+    /** Its 2 MB of equal strings pack into nothing, but wait unpacked for their shards. Each executor has half of the disk. */
+    @Test
+    void noLayoutIsChosenThatOneExecutorCouldNotBuildAgain() {
+        Snapshots.define(
+                spark, "t", "SELECT id AS src, id * 7 % 1000 AS dst, repeat('x', 2000) AS memo FROM range(1000)");
+        var session = (org.apache.spark.sql.classic.SparkSession) spark;
+        var query = spark.sql("SELECT max(a.memo || b.memo) FROM t a JOIN t b ON a.dst = b.src");
+        var joins =
+                QueryReducer$.MODULE$.graphsOf(session, query.queryExecution().optimizedPlan());
+        LongPredicate isLaidOut = scratchBytes -> LayoutDesigner.define(
+                        session,
+                        joins,
+                        LayoutDesigner.copies(session, joins),
+                        new ClusterSize(2, 2, 200_000, scratchBytes),
+                        HypercubeSettings$.MODULE$.tuning(session.sessionState().conf()))
+                .isRight();
+        assertTrue(isLaidOut.test(6_000_000));
+        assertFalse(isLaidOut.test(3_000_000));
+    }
+
     private boolean isCopied(int textBytes) {
-        return Hypercube.explain(spark.sql("""
-            SELECT max(substr(a.notes, 1 + t.id %% 7)) FROM range(2000000) t
-            JOIN (SELECT id, rpad(id, %d, 'x') AS notes FROM range(100000)) a ON a.id = t.id DIV 20""".formatted(textBytes))).text().contains("stays where it is");
+        return isCopied("SELECT id, rpad(id, %d, 'x') AS notes FROM range(100000)".formatted(textBytes));
+    }
+
+    private boolean isCopied(String accounts) {
+        return staysInPlace(
+                "SELECT max(substr(a.notes, 1 + t.id %% 7)) FROM range(2000000) t JOIN (%s) a ON a.id = t.id DIV 20"
+                        .formatted(accounts));
+    }
+
+    private boolean staysInPlace(String sql) {
+        return Hypercube.explain(spark.sql(sql)).text().contains("stays where it is");
     }
 
     private int heavyKeysOf(String isToTheHub) {

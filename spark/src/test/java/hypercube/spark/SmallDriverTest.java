@@ -80,7 +80,6 @@ class SmallDriverTest {
     }
 
     @Test
-    @KnownIssue(name = "night-out-of-heap", failsWith = "UNABLE_TO_ACQUIRE_MEMORY")
     void cellsAndLayoutsLeaveMemoryForSparksOperators() throws Exception {
         DriverRuntime.of(spark.sparkContext()).greetExecutors();
         var runtime = ExecutorRuntime.here();
@@ -109,7 +108,6 @@ class SmallDriverTest {
 
     /** What a split reports grows with the workers and not with its rows. A table of full size has 6,000 splits. */
     @Test
-    @KnownIssue(name = "sketches-pass-the-result-limit", failsWith = "spark.driver.maxResultSize")
     void theSketchesOfManySplitsFitTheDriver() {
         spark.conf().set("spark.hypercube.workers", 2000);
         var ring = spark.sql("""
@@ -120,6 +118,20 @@ class SmallDriverTest {
             JOIN t d ON d.src = c.dst AND d.id >= 3 AND d.dst = a.src AND d.amount < a.amount""");
         assertEquals(
                 1, assertDoesNotThrow(() -> Hypercube.explain(ring)).blocks().size());
+    }
+
+    /** However a shard comes to be too large, as by more hubs than can be split, the query does without the layout. */
+    @Test
+    void aShardThatWouldNotFitIsNotBuilt() {
+        spark.conf().set("spark.hypercube.shards", 1);
+        Snapshots.define(
+                spark,
+                "t",
+                "SELECT id AS src, id * 7 % 3000 AS dst, id || repeat('x', 10000) AS memo FROM range(3000)");
+        var sql = "SELECT max(length(a.memo || b.src)) FROM t a JOIN t b ON a.dst = b.src WHERE b.dst < 10";
+        var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
+        assertEquals(0, outcome.reducedBlocks());
+        assertTrue(outcome.report().estimate().text().contains("A shard would take"));
     }
 
     private boolean admitsALargeJoinAfter(String sql) throws Exception {

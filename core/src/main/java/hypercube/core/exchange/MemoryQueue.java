@@ -42,6 +42,10 @@ public final class MemoryQueue {
         }
     }
 
+    public long capacityBytes() {
+        return capacityBytes;
+    }
+
     /** A loan that is larger than the whole is granted when no other is out. */
     public Loan borrow(long bytes) {
         var loan = new Loan(Math.min(bytes, capacityBytes));

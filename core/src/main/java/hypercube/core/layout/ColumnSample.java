@@ -12,23 +12,20 @@ import java.util.stream.LongStream;
  *
  * @param someWords a few from each chunk. A table that is sorted shows the range of its words only from chunk to chunk
  * @param packedStringBytes what its strings take if each chunk is packed alone. A shard is larger, and repeats more
- * @param unpackedBytes what the chunks take as they are
  */
-record ColumnSample(long[] someWords, boolean hasNulls, long packedStringBytes, long unpackedBytes)
-        implements Serializable {
-    static final ColumnSample NONE = new ColumnSample(new long[0], false, 0, 0);
+record ColumnSample(long[] someWords, boolean hasNulls, long packedStringBytes) implements Serializable {
+    static final ColumnSample NONE = new ColumnSample(new long[0], false, 0);
 
     private static final int WORDS_OF_A_CHUNK = 256;
 
     static ColumnSample of(WordColumn column) {
         int size = column.words().length;
-        long wordBytes = (long) Long.BYTES * size;
         if (column.heap() == null) {
             long[] words = IntStream.of(RowSets.evenlySpaced(WORDS_OF_A_CHUNK, size))
                     .filter(row -> !column.isNull(row))
                     .mapToLong(row -> column.words()[row])
                     .toArray();
-            return new ColumnSample(words, column.nulls() != null, 0, wordBytes);
+            return new ColumnSample(words, column.nulls() != null, 0);
         }
         // In the table's order they may form runs, which a copy's order would break.
         int[] scattered = new int[size];
@@ -38,8 +35,7 @@ record ColumnSample(long[] someWords, boolean hasNulls, long packedStringBytes, 
                 .arrays()
                 .mapToLong(StoredBytes::length)
                 .sum();
-        long lengths = IntStream.range(0, size).mapToLong(column::length).sum();
-        return new ColumnSample(new long[0], false, packed, wordBytes + lengths);
+        return new ColumnSample(new long[0], false, packed);
     }
 
     ColumnSample and(ColumnSample other) {
@@ -47,8 +43,7 @@ record ColumnSample(long[] someWords, boolean hasNulls, long packedStringBytes, 
                 LongStream.concat(LongStream.of(someWords), LongStream.of(other.someWords))
                         .toArray(),
                 hasNulls || other.hasNulls,
-                packedStringBytes + other.packedStringBytes,
-                unpackedBytes + other.unpackedBytes);
+                packedStringBytes + other.packedStringBytes);
     }
 
     /** For each of so many sampled rows, with a bit more for the words that the sample has missed. */

@@ -2,8 +2,6 @@ package hypercube.core.layout;
 
 import java.io.Serializable;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * What some chunks say of one copy's key. Each chunk is counted alone, and the counts are added up.
@@ -11,19 +9,14 @@ import java.util.Map;
  * @param distinct the keys in a chunk
  * @param singles those that have one row there
  * @param mostForecast the most keys that any chunk forecasts for the whole table, by Chao's estimator
- * @param frequent how many rows have each frequent key
  */
-record KeySample(long distinct, long singles, double mostForecast, Map<Long, Long> frequent) implements Serializable {
-    /** A key that has less of a chunk than this is not even counted. */
-    private static final double FREQUENT = 1e-4;
-
+record KeySample(long distinct, long singles, double mostForecast) implements Serializable {
     /** Chao's estimator is a lower bound, which skewed keys exceed by about so much. */
     private static final double UNSEEN = 2;
 
     static KeySample of(long[] keys) {
         long[] sorted = keys.clone();
         Arrays.sort(sorted);
-        Map<Long, Long> frequent = new HashMap<>();
         long distinct = 0;
         long singles = 0;
         long doubles = 0;
@@ -32,20 +25,15 @@ record KeySample(long distinct, long singles, double mostForecast, Map<Long, Lon
                 distinct++;
                 singles += to - from == 1 ? 1 : 0;
                 doubles += to - from == 2 ? 1 : 0;
-                if (to - from > Math.max(1, FREQUENT * sorted.length)) {
-                    frequent.put(sorted[from], (long) to - from);
-                }
                 from = to;
             }
         }
-        return new KeySample(distinct, singles, distinct + singles * (singles - 1.0) / (2 * doubles + 2), frequent);
+        return new KeySample(distinct, singles, distinct + singles * (singles - 1.0) / (2 * doubles + 2));
     }
 
     KeySample and(KeySample other) {
-        Map<Long, Long> both = new HashMap<>(frequent);
-        other.frequent.forEach((key, count) -> both.merge(key, count, Long::sum));
         return new KeySample(
-                distinct + other.distinct, singles + other.singles, Math.max(mostForecast, other.mostForecast), both);
+                distinct + other.distinct, singles + other.singles, Math.max(mostForecast, other.mostForecast));
     }
 
     /**

@@ -28,6 +28,27 @@ public record KeyedShard(
         return new ColumnarRows(count, gathered);
     }
 
+    /** What the strings of those rows and columns take, with a copy for each row that has them. */
+    public long stringBytes(int[] wanted, int[] rows, int from, int count) {
+        long bytes = 0;
+        for (int index : wanted) {
+            PackedColumn column = column(index);
+            for (int i = 0; column.hasStrings() && i < count; i++) {
+                bytes += column.stringLength(rows[from + i]);
+            }
+        }
+        return bytes;
+    }
+
+    /** How many of those rows, halved as often as need be, have strings of at most so many bytes. It is at least one. */
+    public int rowsWithin(long mostBytes, int[] wanted, int[] rows, int from, int count) {
+        int fitting = count;
+        while (fitting > 1 && stringBytes(wanted, rows, from, fitting) > mostBytes) {
+            fitting /= 2;
+        }
+        return fitting;
+    }
+
     List<StoredBytes> arrays() {
         var indexes = Stream.concat(groups.arrays(), twins.values().stream().flatMap(TwinIndex::arrays));
         return Stream.concat(indexes, columns.stream().flatMap(PackedColumn::arrays))

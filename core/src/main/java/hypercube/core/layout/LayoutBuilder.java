@@ -2,6 +2,7 @@ package hypercube.core.layout;
 
 import hypercube.core.exchange.ByteReader;
 import hypercube.core.exchange.ByteWriter;
+import hypercube.core.exchange.MemoryQueue;
 import hypercube.core.exchange.PeerExchange;
 import hypercube.core.exchange.PriorityThreadPool;
 import hypercube.core.tile.ColumnarRows;
@@ -28,9 +29,13 @@ import java.util.stream.Stream;
  * to the shards of the other copies, to one copy at a time. A shard takes its blocks in the order of their origin, and not
  * of their arrival, so the result is the same whoever scanned which split.
  *
- * <p>All that grows with a table is in the {@link LayoutStorage}. Beside that, each thread holds one unpacked shard.
+ * <p>All that grows with a table is in the {@link LayoutStorage}. Beside that, threads hold unpacked shards, as
+ * many as fit the host's workspace. A shard that alone is larger fails the building.
  */
 public final class LayoutBuilder {
+    /** What sorting takes for a row, beside the row itself. */
+    public static final int SORT_BYTES = 48;
+
     private static final int BLOCK_ROWS = 1 << 16;
 
     /** What the builder needs from the engine that it runs in. Any thread may call it. */
@@ -43,6 +48,9 @@ public final class LayoutBuilder {
 
         /** Each row's key in that copy, as the join's own word for it. The result is not changed. */
         long[] keys(int table, int copy, ColumnarRows rows);
+
+        /** For the shards that are being built, by all the builders of this process. */
+        MemoryQueue workspace();
     }
 
     /** A block of rows for a shard. It is the {@code sequence}-th from a split, or from a shard of the first copy. */
@@ -81,6 +89,11 @@ public final class LayoutBuilder {
         this.shards = spec.tables().stream()
                 .map(table -> new KeyedShard[table.copies()][assignment.count(exchange.self())])
                 .toArray(KeyedShard[][][]::new);
+    }
+
+    /** What a row takes while its shard is built, without its strings. */
+    public static long rowBytes(int columns) {
+        return SORT_BYTES + (long) Long.BYTES * columns;
     }
 
     /** If it fails on one member, the others wait until they are stopped or the exchange is closed. */
@@ -124,7 +137,7 @@ public final class LayoutBuilder {
                     .thenCompose(delivery -> threads.forEach(
                             arrived.size(),
                             place -> shards[table][next][place] =
-                                    storage.using(() -> buildShard(table, next, place, arrived.get(place)))));
+                                    storage.using(() -> buildInWorkspace(table, next, place, arrived.get(place)))));
         }
         return built;
     }
@@ -137,6 +150,9 @@ public final class LayoutBuilder {
         exchange.divert(step(table, copy), part -> {
             int place = assignment.place(new ByteReader(part).smallNumber());
             try {
+                var header = open(part).block().header();
+                long bytes = header.rows() * rowBytes(spec.tables().get(table).columns()) + header.heapBytes();
+                arrived.get(place).buildingBytes.addAndGet(bytes);
                 storage.use(() -> arrived.get(place).add(part));
             } catch (RuntimeException failure) {
                 stop(failure);
@@ -172,6 +188,19 @@ public final class LayoutBuilder {
                 int count = Math.min(BLOCK_ROWS, twins.length - from);
                 sender.send(shard, source.gather(allColumns(table), twins, from, count), inOrder, 0, count);
             }
+        }
+    }
+
+    /** It waits only for threads that are building shards, and those wait for nothing. */
+    private KeyedShard buildInWorkspace(int table, int copy, int place, ParcelBuffer arrived) {
+        long bytes = arrived.buildingBytes.get();
+        if (bytes > host.workspace().capacityBytes()) {
+            throw new IllegalStateException("A shard would take %,d bytes to build, and an executor can spare %,d"
+                    .formatted(bytes, host.workspace().capacityBytes()));
+        }
+        try (var loan = host.workspace().borrow(bytes)) {
+            loan.granted().join();
+            return buildShard(table, copy, place, arrived);
         }
     }
 

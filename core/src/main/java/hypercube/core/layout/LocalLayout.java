@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 
 /** The shards that one member of a layout holds. */
 public final class LocalLayout {
+    private static final int SAMPLED_STRING_BYTES = 16 << 20;
+
     private final LayoutSpec spec;
     private final ShardAssignment assignment;
     private final int member;
@@ -107,19 +109,25 @@ public final class LocalLayout {
                 .sum();
     }
 
-    /** Evenly spaced rows of the table, in blocks. Those of all the members together are about so many. */
+    /** Evenly spaced rows of the table, in blocks. Those of all the members together are about so many, or fewer if they are wide. */
     public List<byte[]> sample(int table, int rows) {
         int[] columns = IntStream.range(0, spec.tables().get(table).columns()).toArray();
         var writer = new TileBlockWriter();
         return Stream.of(shards[table][0])
                 .filter(shard -> shard.size() > 0)
                 .map(shard -> {
-                    int[] picks = RowSets.evenlySpaced(1 + rows / spec.shards(), shard.size());
+                    int[] picks = reading(() -> picks(shard, columns, 1 + rows / spec.shards()));
                     int[] all = IntStream.range(0, picks.length).toArray();
                     var gathered = reading(() -> shard.gather(columns, picks, 0, picks.length));
                     return writer.write(0, gathered, columns, all, new long[all.length], 0, all.length);
                 })
                 .toList();
+    }
+
+    private int[] picks(KeyedShard shard, int[] columns, int most) {
+        int[] picks = RowSets.evenlySpaced(most, shard.size());
+        boolean fits = shard.stringBytes(columns, picks, 0, picks.length) <= SAMPLED_STRING_BYTES / spec.shards();
+        return fits || picks.length == 1 ? picks : picks(shard, columns, picks.length / 2);
     }
 
     public TableSummary summary(int table) {

@@ -104,6 +104,15 @@ public final class PackedColumn {
         return words.decode(code(row));
     }
 
+    boolean hasStrings() {
+        return strings != null;
+    }
+
+    /** For a column that holds strings. */
+    int stringLength(int row) {
+        return isNull(row) ? 0 : strings.length(words == null ? row : (int) word(row));
+    }
+
     public boolean hasNulls() {
         return nulls != null;
     }

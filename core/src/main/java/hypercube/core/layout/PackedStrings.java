@@ -67,6 +67,10 @@ final class PackedStrings {
         return extracted;
     }
 
+    int length(int number) {
+        return (int) locate(number);
+    }
+
     Stream<StoredBytes> arrays() {
         return offsets == null ? Stream.of(heap) : Stream.of(heap, offsets.bytes());
     }

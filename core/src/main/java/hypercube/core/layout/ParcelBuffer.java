@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 
 /**
@@ -18,6 +19,9 @@ import java.util.zip.CRC32C;
  */
 final class ParcelBuffer {
     private static final int BUFFER_BYTES = 1 << 16;
+
+    /** What the rows will take while their shard is built. Whoever adds a parcel counts it here. */
+    final AtomicLong buildingBytes = new AtomicLong();
 
     private final LayoutStorage storage;
     private List<byte[]> onHeap = new ArrayList<>();

@@ -4,12 +4,10 @@ import hypercube.core.tile.ColumnarRows;
 import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 
-/** What a few chunks say of a table before it is laid out: how much space it will take, and which keys are heavy. */
+/** What a few chunks say of a table before it is laid out: how much space it will take. */
 public final class TableSample implements Serializable {
     private static final long serialVersionUID = 1;
 
@@ -58,13 +56,6 @@ public final class TableSample implements Serializable {
         return rows;
     }
 
-    /** How many of the rows have each frequent key, in the copy where it has most. */
-    public Map<Long, Long> frequentKeys() {
-        Map<Long, Long> frequent = new HashMap<>();
-        keys.forEach(copy -> copy.frequent().forEach((key, count) -> frequent.merge(key, count, Math::max)));
-        return frequent;
-    }
-
     /**
      * What one copy of the whole table will take, with both ends of its index of twins. It is meant to err on the high side.
      *
@@ -81,13 +72,5 @@ public final class TableSample implements Serializable {
             bits -= Math.max(0, own - RunIndex.BITS_PER_ROW - groups * (own + ROW_BITS));
         }
         return (long) (bits / Byte.SIZE * tableRows);
-    }
-
-    /** What a row takes while its shard is built or a cell joins it. */
-    public double unpackedRowBytes(int[] wanted) {
-        long bytes = IntStream.of(wanted)
-                .mapToLong(column -> columns.get(column).unpackedBytes())
-                .sum();
-        return bytes / Math.max(1.0, rows);
     }
 }

@@ -31,6 +31,7 @@ public final class SemiJoinReducer {
     private static final int BYTES_PER_MASKED_ROW = 24;
 
     private static final int CHUNK_ROWS = 1 << 16;
+    private static final int CHUNK_STRING_BYTES = 4 << 20;
 
     private final LocalLayout layout;
     private final PeerExchange exchange;
@@ -100,10 +101,39 @@ public final class SemiJoinReducer {
         int[] rows = reduction.survivors(place, new AtomCopy(atom, copy));
         int start = reduction.tables.reading(() -> rank(rows, keys.start(keyed.groups())));
         int end = reduction.tables.reading(() -> rank(rows, keys.end(keyed.groups())));
-        return IntStream.iterate(start, from -> from < end, from -> from + CHUNK_ROWS)
-                .mapToObj(from -> reduction.tables.reading(
-                        () -> keyed.gather(columns, rows, from, Math.min(CHUNK_ROWS, end - from))))
-                .iterator();
+        return new Iterator<>() {
+            private int from = start;
+            private int count = CHUNK_ROWS;
+
+            @Override
+            public boolean hasNext() {
+                return from < end;
+            }
+
+            @Override
+            public ColumnarRows next() {
+                int most = Math.min(Math.min(2 * count, CHUNK_ROWS), end - from);
+                return reduction.tables.reading(() -> {
+                    count = keyed.rowsWithin(CHUNK_STRING_BYTES, columns, rows, from, most);
+                    from += count;
+                    return keyed.gather(columns, rows, from - count, count);
+                });
+            }
+        };
+    }
+
+    /** What the strings in these columns of an atom's survivors take, in all of this member's shards. */
+    public long stringBytes(long id, int atom, int[] columns) {
+        Reduction reduction = find(id);
+        int copy = reduction.outcome.join().atoms().get(atom).copy();
+        return reduction.tables.reading(() -> IntStream.range(0, layout.places())
+                .mapToLong(place -> {
+                    int[] rows = reduction.survivors(place, new AtomCopy(atom, copy));
+                    var keyed = reduction.tables.shard(
+                            reduction.plan.atoms().get(atom).table(), copy, place);
+                    return keyed.stringBytes(columns, rows, 0, rows.length);
+                })
+                .sum());
     }
 
     /** Completes when this member has ended the reduction, which may be a moment after another has. */

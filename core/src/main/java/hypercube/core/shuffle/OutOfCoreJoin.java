@@ -28,6 +28,9 @@ final class OutOfCoreJoin implements AutoCloseable {
     private static final long LEAST_BYTES = 4 << 20;
 
     private static final int MOST_BATCHES_IN_LESS = 32;
+
+    /** A batch's strings are in arrays that grow by doubling, and each needs the heap to have that much in one piece. */
+    private static final int MOST_STRING_BYTES = 256 << 20;
     /** With fewer batches than this, the first atom's rows are just taken as they come. */
     private static final double WORTH_A_TREE = 1.5;
 
@@ -149,7 +152,8 @@ final class OutOfCoreJoin implements AutoCloseable {
             long allowance = allowance();
             List<TileBlock> blocks = leaf.blocks(atom);
             var gatherer = new RowGatherer(schema.columns());
-            while (position < blocks.size() && (gatherer.size() == 0 || bytes < allowance)) {
+            while (position < blocks.size()
+                    && (gatherer.size() == 0 || bytes < allowance && takesNext(gatherer, blocks))) {
                 join.yieldToOthers();
                 gatherer.open(blocks.get(position++), atom);
                 filter.apply(gatherer, atom);
@@ -161,6 +165,10 @@ final class OutOfCoreJoin implements AutoCloseable {
                 batches++;
             }
             return batch != null;
+        }
+
+        private boolean takesNext(RowGatherer gatherer, List<TileBlock> blocks) {
+            return gatherer.heapBytes() + blocks.get(position).header().heapBytes() <= MOST_STRING_BYTES;
         }
 
         BatchFilter filterWithin() {

@@ -26,7 +26,7 @@ public final class SliceRunner implements AutoCloseable {
         this.slice = slice;
         this.join = join;
         this.regions = slice.cell().regions().iterator();
-        boolean mustGoOutOfCore = join.order().partitioner().outOfCore();
+        boolean mustGoOutOfCore = mustGoOutOfCore(buffer, slice, join);
         var shared = sharedTiles(buffer, slice, join);
         if (shared != null) {
             unpacked = shared;
@@ -85,9 +85,14 @@ public final class SliceRunner implements AutoCloseable {
         }
     }
 
+    private static boolean mustGoOutOfCore(TileBuffer buffer, Slice slice, LocalJoin join) {
+        return join.order().partitioner().outOfCore()
+                || !buffer.fitsArrays(slice.cell().regions());
+    }
+
     private static Map<List<Integer>, UnpackedTiles> sharedTiles(TileBuffer buffer, Slice slice, LocalJoin join)
             throws InterruptedException {
-        return join.order().partitioner().outOfCore() || slice.isPiece()
+        return mustGoOutOfCore(buffer, slice, join) || slice.isPiece()
                 ? null
                 : buffer.shared(slice.cell().regions(), join);
     }

@@ -5,6 +5,7 @@ import hypercube.core.route.GridRegion;
 import hypercube.core.tile.CorruptBlockException;
 import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.TileBlockHeader;
+import hypercube.core.tile.WordColumnBuilder;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ public final class TileBuffer implements AutoCloseable {
     private Map<List<Integer>, UnpackedTiles> shared;
     private long sharedBytes;
     private long packedBytes;
+    private long stringBytes;
     private int waits;
 
     public TileBuffer(
@@ -86,6 +88,7 @@ public final class TileBuffer implements AutoCloseable {
     }
 
     public synchronized void add(List<TileBlock> blocks) {
+        stringBytes += stringBytes(blocks);
         blocks.forEach(block -> tiles.computeIfAbsent(block.header().tile(), tile -> new ArrayList<>())
                 .add(block));
     }
@@ -184,6 +187,14 @@ public final class TileBuffer implements AutoCloseable {
                 .toList();
     }
 
+    /** Whether each input of these regions can be unpacked whole, for which its strings must fit one array. */
+    synchronized boolean fitsArrays(List<GridRegion> regions) {
+        return stringBytes <= WordColumnBuilder.MAX_HEAP_BYTES
+                || regions.stream()
+                        .flatMap(region -> IntStream.range(0, schema.size()).mapToObj(atom -> blocks(region, atom)))
+                        .allMatch(input -> stringBytes(input) <= WordColumnBuilder.MAX_HEAP_BYTES);
+    }
+
     /** The memory that these regions take unpacked, counting each tile once. */
     long unpackedBytes(List<GridRegion> regions) {
         Map<Integer, Long> byTile = new HashMap<>();
@@ -248,6 +259,10 @@ public final class TileBuffer implements AutoCloseable {
         byte[] bytes = new byte[block.header().length()];
         block.bytes().get().get(bytes);
         return spillFile.block(block.header(), spillFile.append(bytes));
+    }
+
+    private static long stringBytes(List<TileBlock> blocks) {
+        return blocks.stream().mapToLong(block -> block.header().heapBytes()).sum();
     }
 
     private static boolean isSmall(TileBlock block) {

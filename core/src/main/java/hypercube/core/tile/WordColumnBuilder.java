@@ -4,6 +4,9 @@ import java.util.Arrays;
 
 /** Collects the values of one column. */
 public final class WordColumnBuilder {
+    /** The longest array that a JVM will make. */
+    public static final int MAX_HEAP_BYTES = Integer.MAX_VALUE - 8;
+
     private long[] words;
     private boolean[] nulls;
     private byte[] heap;
@@ -42,7 +45,7 @@ public final class WordColumnBuilder {
         if (heap == null) {
             heap = new byte[Math.max(needed, 64)];
         } else if (needed > heap.length) {
-            heap = Arrays.copyOf(heap, Math.max(needed, 2 * heap.length));
+            heap = Arrays.copyOf(heap, Math.max(needed, (int) Math.min(MAX_HEAP_BYTES, 2L * heap.length)));
         }
         System.arraycopy(bytes, offset, heap, heapBytes, length);
         add(WordColumn.locate(heapBytes, length));

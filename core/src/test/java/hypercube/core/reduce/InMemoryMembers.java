@@ -2,6 +2,7 @@ package hypercube.core.reduce;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import hypercube.core.exchange.MemoryQueue;
 import hypercube.core.exchange.PriorityThreadPool;
 import hypercube.core.layout.KeySelection;
 import hypercube.core.layout.KeyedShard;
@@ -160,6 +161,11 @@ final class InMemoryMembers implements AutoCloseable {
             this.tables = tables;
             this.member = member;
             this.scanners = scanners;
+        }
+
+        @Override
+        public MemoryQueue workspace() {
+            return new MemoryQueue(Long.MAX_VALUE);
         }
 
         @Override

@@ -19,7 +19,6 @@ import hypercube.core.route.Cell;
 import hypercube.core.stats.StatisticsCollector;
 import hypercube.core.tile.InputChunk;
 import hypercube.core.tile.TileBlock;
-import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -40,7 +39,6 @@ class LargeStringsTest {
 
     /** The cell is given one mapper's block again and again, so its packed tiles take only a megabyte. */
     @Test
-    @KnownIssue(name = "two-gigabytes-of-strings-in-a-cell", failsWith = "integer overflow")
     void anInputWithOverTwoGibibytesOfStringsIsJoined(@TempDir Path scratch) throws Exception {
         var key = List.of(new Atom.Key(0, 0));
         var atoms = List.of(

@@ -18,7 +18,16 @@ import org.apache.spark.sql.classic.SparkSession
  * @param scratchBytes what their disks have free
  */
 private final case class ClusterSize(executors: Int, cores: Int, executorBytes: Long, scratchBytes: Long) {
-  def bytesPerCore: Long = executorBytes * executors / cores
+
+  /** What a shard is meant to take while it is built. Every core builds one at once, in a quarter of the memory. */
+  def shardBytes: Long = (executorBytes * executors / cores / 4).min(executorBytes / 8).min(1L << 29)
+
+  /**
+   * What is left for building a layout again after one fault. A broken link rules out the executors at both its ends.
+   * A tenth of their disks is kept for others.
+   */
+  def rebuildingBytes: Long = (executors - 2).max(1) *
+    (ExecutorRuntime.layoutBytes(executorBytes) + LayoutStorage.heldByFiles(scratchBytes / executors / 10 * 9))
 
   /** What layouts may have of the heaps, even without one executor. The rest is for cells and for Spark. */
   def heapBytes: Long = ExecutorRuntime.layoutBytes(executorBytes) * (if (executors > 2) executors - 1 else 1)

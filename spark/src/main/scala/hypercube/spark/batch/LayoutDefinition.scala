@@ -36,7 +36,11 @@ private final case class TableCopies(
 }
 
 /** A table of a layout, with the scan that gives its rows in the same splits every time. */
-private final case class LaidOutTable(copies: TableCopies, scan: RDD[ColumnarRows], sample: TableSample) {
+private final case class LaidOutTable(
+    copies: TableCopies,
+    scan: RDD[ColumnarRows],
+    sample: TableSample,
+    census: TableCensus) {
   def rows: Long = copies.table.rows
 
   def bytes: Long = copies.keys.zipWithIndex.map { case (key, copy) =>

@@ -29,9 +29,6 @@ private object LayoutDesigner {
   /** Fewer rows are not worth a thread of their own. */
   private val SmallestShardRows = 50000L
 
-  /** What sorting takes for a row, beside the row itself. */
-  private val SortBytes = 48
-
   /** A copy of so few rows costs nothing, whatever its key. */
   private val SmallTableRows = 10000
 
@@ -74,7 +71,7 @@ private object LayoutDesigner {
   }
 
   /**
-   * Samples the tables, by a Spark job. It leaves copies out until the rest fits, or says why nothing does.
+   * Reads the tables, by a Spark job. It leaves copies out until the rest fits, or says why nothing does.
    *
    * @param wanted the [[copies]] for these queries
    */
@@ -85,9 +82,11 @@ private object LayoutDesigner {
       cluster: ClusterSize,
       conf: HypercubeConf): Either[String, LayoutDefinition] = {
     val sampled = wanted.map(sample(session, _))
-    val spare = cluster.layoutBytesUnder(conf)
     lazy val uses = queries.flatMap(keysOf).groupMapReduce(use => use.table -> use.key)(_ => 1)(_ + _)
-    val tables = Iterator.iterate(sampled)(withoutLeastUsedCopy(_, uses)).find(_.map(_.bytes).sum <= spare).get
+    def spare(tables: Seq[LaidOutTable]) =
+      cluster.layoutBytesUnder(conf).min(cluster.rebuildingBytes - tables.map(_.census.parcelBytes).sum).max(0)
+    val tables =
+      Iterator.iterate(sampled)(withoutLeastUsedCopy(_, uses)).find(all => all.map(_.bytes).sum <= spare(all)).get
     Either.cond(
       tables.nonEmpty, {
         val shards = conf.shards.getOrElse(tables.map(shardsFor(_, cluster)).max)
@@ -96,18 +95,17 @@ private object LayoutDesigner {
         val heapBytes = conf.layoutBytes.getOrElse(Long.MaxValue)
         LayoutDefinition(spec, tables, wanted, heapBytes, cluster.workingBytes, SessionSettings.of(session))
       },
-      f"a layout of the batch's tables would take ${sampled.map(_.bytes).sum}%,d bytes, and $spare%,d can be spared"
+      f"a layout of the batch's tables would take ${sampled.map(_.bytes).sum}%,d bytes, and ${spare(sampled)}%,d can be spared"
     )
   }
 
   private def sample(session: SparkSession, copies: TableCopies): LaidOutTable = {
     val scan = InputScans.rows(session, copies.table.relation.get, copies.columns.map(copies.table.columns), None)
-    val splits = (0 until SampledSplits).map(_ * scan.getNumPartitions / SampledSplits).distinct
-    val samples = session.sparkContext.runJob(
-      scan,
-      sampler(copies.keys.map(_.word(copies.columnOf(_).get))),
-      splits.filter(_ < scan.getNumPartitions))
-    LaidOutTable(copies, scan, samples.flatten.foldLeft(TableSample.none(copies.columns.size))(_.and(_)))
+    val sampled = (0 until SampledSplits).map(_ * scan.getNumPartitions / SampledSplits).toSet
+    val survey = surveyor(copies.keys.map(_.word(copies.columnOf(_).get)), sampled)
+    val splits = session.sparkContext.runJob(scan, survey)
+    val sample = splits.flatMap(_._1).foldLeft(TableSample.none(copies.columns.size))(_.and(_))
+    LaidOutTable(copies, scan, sample, splits.map(_._2).foldLeft(TableCensus.Empty)(_.and(_)))
   }
 
   /** It drops the one that frees most bytes for each query that joins on its key. */
@@ -201,8 +199,17 @@ private object LayoutDesigner {
   private def mostFrequent[T](items: Seq[T]): Seq[(T, Int)] =
     items.groupMapReduce(identity)(_ => 1)(_ + _).toSeq.sortBy { case (item, count) => (-count, item.toString) }
 
-  private def sampler(keys: Seq[Expression]): (TaskContext, Iterator[ColumnarRows]) => Option[TableSample] =
-    (_, chunks) => chunks.nextOption().map(rows => TableSample.of(rows, keys.map(KeyWords.of(_, rows)).asJava))
+  /** @param sampled the splits whose first chunks are the sample */
+  private def surveyor(
+      keys: Seq[Expression],
+      sampled: Set[Int]): (TaskContext, Iterator[ColumnarRows]) => (Option[TableSample], TableCensus) = (task, split) =>
+    {
+      val chunks = split.buffered
+      val sample = chunks.headOption.filter(_ => sampled(task.partitionId())).map { rows =>
+        TableSample.of(rows, keys.map(KeyWords.of(_, rows)).asJava)
+      }
+      (sample, TableCensus.ofSplit(chunks, keys))
+    }
 
   /** Every executor gets as many, unless the table is so small that some had better get none. */
   private def shardsFor(table: LaidOutTable, cluster: ClusterSize): Int = {
@@ -212,24 +219,21 @@ private object LayoutDesigner {
     else (wanted + cluster.executors - 1) / cluster.executors * cluster.executors
   }
 
-  /** Every core builds a shard at once, and together they may use a quarter of the memory. */
-  private def shardRows(table: LaidOutTable, cluster: ClusterSize): Long = {
-    val rowBytes = SortBytes + table.sample.unpackedRowBytes(table.copies.columns.indices.toArray)
-    ((cluster.bytesPerCore / 4).min(1L << 29) / rowBytes).toLong.min(LargestShardRows).max(1)
-  }
+  private def shardRows(table: LaidOutTable, cluster: ClusterSize): Long =
+    (cluster.shardBytes / table.census.rowBytes).toLong.min(LargestShardRows).max(1)
 
   /** Those that would unbalance the executors, or make a shard too large to build. */
   private def heavyKeys(tables: Seq[LaidOutTable], cluster: ClusterSize, conf: HypercubeConf): Array[Long] = {
     val largest = tables.map(_.rows).max
     val weighed = for {
       table <- tables
-      (key, count) <- table.sample.frequentKeys.asScala
-      rows = table.rows * count.toDouble / table.sample.rows
+      ((copy, key), bytes) <- table.census.keyBytes.toSeq if copy < table.copies.keys.size
+      rows = bytes / table.census.rowBytes
       limit = (largest / 4 / cluster.executors).min(4 * shardRows(table, cluster)).max(SmallestShardRows)
-      if rows > (if (conf.features.eager) table.rows / 8 else limit)
-    } yield key.longValue -> rows
+      if bytes > cluster.shardBytes || rows > (if (conf.features.eager) table.rows / 8 else limit)
+    } yield key -> bytes
     weighed
-      .sortBy { case (key, rows) => (-rows, key) }
+      .sortBy { case (key, bytes) => (-bytes, key) }
       .map(_._1)
       .distinct
       .take(LayoutSpec.MOST_HEAVY_KEYS)

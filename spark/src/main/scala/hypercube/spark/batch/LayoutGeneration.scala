@@ -124,6 +124,13 @@ private final class LayoutGeneration(
     reduction -> ask[ReductionResult](leaderOf(reduction), LayoutCommand.Reduce(reduction, plan, addedTables))
   }
 
+  /** By atom, the bytes of the strings that the survivors of a reduction which has ended have in these columns. */
+  def stringBytes(reduction: Long, columns: Map[Int, Array[Int]]): Map[Int, Long] = {
+    val sets = columns.toSeq.map { case (atom, own) => SurvivorSet(id, reduction, atom, own) }
+    val replies = executors.indices.filter(_ => sets.nonEmpty).map(ask[Seq[Long]](_, LayoutCommand.Measure(sets)))
+    sets.map(_.atom).zip(replies.map(_.get()).transpose.map(_.sum)).toMap.withDefaultValue(0)
+  }
+
   def release(reduction: Long): Unit =
     if (!isLost) ask[Unit](leaderOf(reduction), LayoutCommand.Release(reduction, "The query has ended"))
 

@@ -137,10 +137,11 @@ private[spark] final class QueryReducer(
       }
     progress.measured(run.ofCover.foldLeft(run.result.figures)(_ plus _.figures.withoutRows))
     listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
-    val survivors = new Survivors(runtime, planner, reduction, run)
+    val stringBytes = releasedOnFailure(reduction)(generation.stringBytes(run.id, planner.wideColumns))
+    val survivors = new Survivors(runtime, planner, reduction, run, stringBytes)
     scope.hold(survivors.lease)
     val cellBytes = if (TaskPages.suffice(opened, runtime)) singleCellBytes else -1
-    val placement = new SurvivorPlacement(planner, run.result, cellBytes)
+    val placement = new SurvivorPlacement(planner, run.result, stringBytes, cellBytes)
     // A grid that reads the tables can fold their uses together, and loses nothing with the layout.
     val mayFold = opened.exists(PartialFunction.cond(_) { case open: OpenBlock => open.cube.block.sharesSources })
     if (!isWanted(run.result)) {
@@ -189,7 +190,11 @@ private[spark] final class QueryReducer(
       cover: Option[CoveringQuery],
       temporary: Seq[TemporaryTable]) = {
     val reduction = new Reduction(layout, hasPriority, plan, cover, temporary)
-    try (reduction, reduction.on(generation).get(), cover)
+    (reduction, releasedOnFailure(reduction)(reduction.on(generation).get()), cover)
+  }
+
+  private def releasedOnFailure[T](reduction: Reduction)(work: => T): T = {
+    try work
     catch {
       case failure: Exception =>
         reduction.release()

@@ -50,8 +50,9 @@ private object QueryTables {
       layOut(table, generation, listener) match {
         case Right(added) =>
           val sample = TableSample.of(added.sample, Seq.empty[Array[Long]].asJava)
+          val laidOut = LaidOutTable(table.copies, table.rows, sample, TableCensus.Empty)
           QueryTables(
-            tables.definition.copy(tables = tables.definition.tables :+ LaidOutTable(table.copies, table.rows, sample)),
+            tables.definition.copy(tables = tables.definition.tables :+ laidOut),
             tables.summaries :+ added.summary,
             tables.temporary :+ table,
             tables.notes :+ f"${added.summary.rows}%,d computed rows are laid out as a table, in ${added.memoryBytes}%,d bytes."

@@ -6,7 +6,7 @@ import hypercube.core.layout.LocalLayout
 import hypercube.core.query.InequalityBound
 import hypercube.core.reduce.{AtomCopy, OrderDistances, Quorum, ReductionPlan, RowPredicate}
 import hypercube.core.tile.RangeFilter
-import hypercube.spark.codegen.{LayoutPredicate, SessionSettings}
+import hypercube.spark.codegen.{LayoutPredicate, SessionSettings, WordTypes}
 import hypercube.spark.recognise.scans.{AtomBound, Hop, ScanAtom, ScanGraph, TableProbe, UnionHop}
 import hypercube.spark.recognise.{TableKey, TableRead}
 import org.apache.spark.sql.catalyst.expressions.{BoundReference, Expression}
@@ -89,9 +89,12 @@ private final class ReductionPlanner(
     read.columns.map(copiesOf(read).columnOf(_).get).toArray
   }
 
-  /** What one of that atom's rows takes in a cell. */
-  def rowBytes(planned: Int): Double =
-    definition.tables(indexOf(atoms(planned).read)).sample.unpackedRowBytes(columns(planned))
+  /** By atom that is read, those of its columns that are not words, if it has any. */
+  def wideColumns: Map[Int, Array[Int]] = (for {
+    (atom, planned) <- atoms.zipWithIndex if atom.isRead
+    wide = atom.read.columns.filterNot(column => WordTypes.hold(atom.read.table.columns(column).dataType))
+    if wide.nonEmpty
+  } yield planned -> wide.map(copiesOf(atom.read).columnOf(_).get).toArray).toMap
 
   private def relation(planned: Int): ReductionPlan.Relation = {
     val atom = atoms(planned)

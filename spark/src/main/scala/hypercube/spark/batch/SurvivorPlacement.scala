@@ -8,9 +8,14 @@ import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LocalRelation, Log
  * Decides where a query's survivors are joined. If they are few, one task gathers them, each block is a single cell, and
  * Spark runs the rest of the query in that task too. Many are read where they lie, and their blocks get grids.
  *
+ * @param stringBytes by atom, what the strings of its survivors take
  * @param cellBytes what one task may gather
  */
-private final class SurvivorPlacement(planner: ReductionPlanner, result: ReductionResult, cellBytes: Long) {
+private final class SurvivorPlacement(
+    planner: ReductionPlanner,
+    result: ReductionResult,
+    stringBytes: Map[Int, Long],
+    cellBytes: Long) {
   import SurvivorPlacement._
 
   /** By scan, the atom whose survivors it gives. */
@@ -62,13 +67,18 @@ private final class SurvivorPlacement(planner: ReductionPlanner, result: Reducti
     case _ => plan.children.map(rowsOf).sum
   }
 
-  private def bytesOf(atom: Int): Double = result.atoms.get(atom).rows * (IndexBytes + planner.rowBytes(atom))
+  private def bytesOf(atom: Int): Double =
+    result.atoms.get(atom).rows.toDouble * (IndexBytes + 8 * planner.columns(atom).length) + StringCopies * stringBytes(
+      atom)
 }
 
 private object SurvivorPlacement {
 
   /** What a row takes in a cell beside its columns: its place in an index, and its packed form. */
   private val IndexBytes = 80
+
+  /** A string is held as it was fetched, as it is unpacked, and twice more while the cell's rows are put together. */
+  private val StringCopies = 4
 
   /** A few seconds' work at most, since bounds spare the join most of them. */
   private val MostPathsInOneTask = 1e8

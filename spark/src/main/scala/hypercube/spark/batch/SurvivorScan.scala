@@ -21,12 +21,14 @@ final case class SurvivorScan(
     output: Seq[Attribute],
     rows: RDD[ColumnarRows],
     count: Long,
+    stringBytes: Long,
     tableName: String,
     partitioning: Partitioning)
     extends CountedScan {
   def isOneTask: Boolean = partitioning == SinglePartition
 
-  override def computeStats(): Statistics = Statistics(EstimationUtils.getOutputSize(output, count.max(1)))
+  override def computeStats(): Statistics = Statistics(
+    EstimationUtils.getOutputSize(output, count.max(1)) + stringBytes)
 
   override protected def stringArgs: Iterator[Any] = Iterator(output, count)
 }

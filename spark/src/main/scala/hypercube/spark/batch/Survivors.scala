@@ -18,7 +18,8 @@ private[spark] final class Survivors private[batch] (
     private[batch] val runtime: DriverRuntime,
     planner: ReductionPlanner,
     reduction: Reduction,
-    run: ReductionRun) {
+    run: ReductionRun,
+    stringBytes: Map[Int, Long]) {
   private val handler = runtime.scheduler.newShuffleId()
   private val columns = planner.atoms.indices.map(planner.columns)
   private val assignment = run.generation.assignment
@@ -97,7 +98,7 @@ private[spark] final class Survivors private[batch] (
   }
 
   private def scanOf(scan: NumberedScan, atom: Int, rows: RDD[ColumnarRows], partitioning: Partitioning) =
-    SurvivorScan(scan.output, rows, counts(atom).rows, scan.table.name, partitioning)
+    SurvivorScan(scan.output, rows, counts(atom).rows, stringBytes(atom), scan.table.name, partitioning)
 
   private def rdd(atom: Int, reading: SurvivorReading, groups: Seq[ShardGroup]): RDD[ColumnarRows] = {
     val located = groups.map { group =>

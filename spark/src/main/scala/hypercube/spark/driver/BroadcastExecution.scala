@@ -81,7 +81,12 @@ private[spark] object BroadcastExecution {
   /** For the cluster as it is. A session that forbids Spark's broadcasts gets none of ours. */
   def planner(runtime: DriverRuntime, conf: HypercubeConf, sql: SQLConf): Option[BroadcastPlanner] = conf.stayRows
     .filter(_ => conf.workers.isEmpty && sql.autoBroadcastJoinThreshold >= 0)
-    .map(new BroadcastPlanner(_, copies(runtime), sql.autoBroadcastJoinThreshold))
+    .map(
+      new BroadcastPlanner(
+        _,
+        copies(runtime),
+        sql.autoBroadcastJoinThreshold,
+        MeasuredSizes.of(SparkSession.active)(_, _)))
 
   /** How often each row of a small input moves. */
   def copies(runtime: DriverRuntime): Int = gatherings(runtime) + runtime.scheduler.executors.size.max(1)

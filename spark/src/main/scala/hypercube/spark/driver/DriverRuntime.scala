@@ -31,7 +31,8 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
 
   /** What the cells on each of those may hold, beside its layouts. */
   def memoryForCells: Map[String, Long] = executorMemory.transform { (executor, bytes) =>
-    ExecutorRuntime.cellBytes(bytes - layoutBytes.values.flatMap(_.get(executor)).sum)
+    ExecutorRuntime.storedBytes(bytes) -
+      layoutBytes.values.flatMap(_.get(executor)).sum.min(ExecutorRuntime.layoutBytes(bytes))
   }
 
   /** What the executors' disks have free, if each is to take as much as the fullest can. */

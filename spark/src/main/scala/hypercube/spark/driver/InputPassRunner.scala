@@ -116,11 +116,9 @@ private final class InputPassRunner(
       })(accept)
     }
     askHolders()
-    if (missing.nonEmpty) {
+    for (splits <- jobsOf(missing.toSeq, wanted)) {
       // Replies are read on this thread, since the scheduler's has every other query to serve.
-      runtime.context
-        .runJob(avoidingSlowExecutors(missing.toSeq), InputPassRunner.inTask(bytes), missing.toSeq)
-        .foreach(accept)
+      runtime.context.runJob(avoidingSlowExecutors(splits), InputPassRunner.inTask(bytes), splits).foreach(accept)
     }
     result
   }
@@ -163,6 +161,24 @@ private final class InputPassRunner(
     }
   }
 
+  /**
+   * The driver holds all of a job's results at once, and Spark limits their size. Another block's output is read by one
+   * job, since its tasks share their work. It has no more splits than the cluster has slots.
+   */
+  private def jobsOf(splits: Seq[Int], scanTask: ScanTaskDescriptor): Seq[Seq[Int]] = {
+    val limit = Some(runtime.context.getConf.getSizeAsBytes("spark.driver.maxResultSize", "1g")).filter(_ > 0)
+    val bytes = limit.foldLeft(Runtime.getRuntime.maxMemory / 4)(_ min _) / 2
+    val most = (bytes / (scanTask.pass.resultBytes + InputPassRunner.TaskResultBytes)).min(Int.MaxValue).max(1).toInt
+    val isJoined = block.sources.map(source => FlattenedJoins.rounds(source.plan) > 0)
+    val pieces = splits.groupBy(scanTask.sourceOf).toSeq.sortBy(_._1).flatMap { case (source, own) =>
+      if (isJoined(source)) Seq(own) else own.grouped(most)
+    }
+    pieces.foldLeft(Vector.empty[Seq[Int]]) {
+      case (earlier :+ last, piece) if last.size + piece.size <= most => earlier :+ (last ++ piece)
+      case (jobs, piece) => jobs :+ piece
+    }
+  }
+
   private def avoidingSlowExecutors(splits: Seq[Int]): RDD[ColumnarRows] =
     if (!runtime.slowExecutors.nonEmpty) scan
     else {
@@ -187,6 +203,9 @@ private final class InputPassRunner(
 private object InputPassRunner {
   private val InlineBytes = 64 << 10
   private val PollMillis = 100L
+
+  /** What any task's result has: its metrics, and the names of its classes. */
+  private val TaskResultBytes = 8 << 10
 
   /** Every job of the round depends on this, the join's included, and so holds the lease. */
   private final class AllSplits(

@@ -8,12 +8,12 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.{Success, Try}
 
-import hypercube.core.exchange.{ByteWriter, PriorityThreadPool}
+import hypercube.core.exchange.{ByteWriter, MemoryQueue, PriorityThreadPool}
 import hypercube.core.shuffle.MemoryBudget
 import hypercube.core.tile.{ColumnarRows, TileBlockWriter}
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.SparkEnv
-import org.apache.spark.sql.hypercube.{PeerAddress, PeerEndpoint}
+import org.apache.spark.sql.hypercube.{ExecutorStorage, PeerAddress, PeerEndpoint}
 
 /**
  * The layouts that this executor is a member of, and its connections to other executors. Each building of a layout, its
@@ -28,6 +28,9 @@ private final class ExecutorLayouts(
   private var endpoint: Option[PeerEndpoint] = None
   private val unreachable = new ConcurrentHashMap[PeerAddress, Deadline]().asScala
   private val pool = new PriorityThreadPool(runtime.cores, threads)
+
+  /** It is in the part of the heap that Spark does not manage. */
+  private val workspace = new MemoryQueue(ExecutorStorage.poolBytes(env) / 3)
 
   /** Commands take effect in the order in which they come. */
   def handle(generation: Int, command: LayoutCommand): Future[Array[Byte]] =
@@ -84,6 +87,7 @@ private final class ExecutorLayouts(
         open,
         pool,
         new LayoutSpace(memory.capped(open.heapBytes), runtime.storage),
+        workspace,
         peers.ask(_, generation, isRequest = false, _))
       members(generation) = member
       member.exchange.broken.whenCompleteAsync(
@@ -96,6 +100,7 @@ private final class ExecutorLayouts(
     case reduce: LayoutCommand.Reduce => members(generation).reduce(reduce).asScala
     case release: LayoutCommand.Release => Future.successful(members(generation).announce(release))
     case LayoutCommand.Pack(set, shard) => Future(pack(set, Array(shard)))(runtime.waitingThreads)
+    case LayoutCommand.Measure(sets) => Future(sets.map(members(generation).stringBytes))(runtime.waitingThreads)
     case LayoutCommand.Close => Future.successful(members.remove(generation).foreach(_.close()))
   }
 

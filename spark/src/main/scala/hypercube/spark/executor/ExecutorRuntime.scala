@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.{AtomicInteger, AtomicLong}
 import scala.concurrent.{ExecutionContext, Future}
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.shuffle.MemoryBudget
+import hypercube.core.shuffle.{MemoryBudget, SharedBudget}
 import hypercube.core.tile.ColumnarRows
 import org.apache.spark.SparkEnv
 import org.apache.spark.sql.hypercube.{ExecutorStorage, RpcEndpoints, ShuffleFiles}
@@ -36,15 +36,16 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     override def release(bytes: Long): Unit = storage.release(bytes)
   }
 
-  /** Cells take storage memory, since their tasks share it. They leave some for the tasks' own sorts and aggregates. */
-  private[executor] val memory: MemoryBudget = managed.capped(ExecutorRuntime.cellBytes(ExecutorStorage.poolBytes(env)))
+  /** Cells and layouts take storage memory, since tasks share it. Together they leave some for sorts and aggregates. */
+  private val shared = new SharedBudget(managed.capped(ExecutorRuntime.storedBytes(ExecutorStorage.poolBytes(env))))
+  private[executor] val memory: MemoryBudget = shared.passing
 
   private[executor] val buffers = new ShuffleBuffers(managed.capped(ExecutorStorage.poolBytes(env) / 8), cores)
 
   private[executor] val layouts = new ExecutorLayouts(
     env,
     this,
-    managed.capped(ExecutorRuntime.layoutBytes(ExecutorStorage.poolBytes(env))),
+    shared.lasting.capped(ExecutorRuntime.layoutBytes(ExecutorStorage.poolBytes(env))),
     daemons("layout"))
 
   /** It takes commands as soon as it exists, so it comes last. */
@@ -152,8 +153,8 @@ object ExecutorRuntime {
     catch { case fatal: Error => throw new IllegalStateException(fatal) }
   }
 
-  /** How much of an executor's managed memory its cells may hold. */
-  def cellBytes(poolBytes: Long): Long = poolBytes / 4 * 3
+  /** How much of an executor's managed memory its cells and layouts may hold together. */
+  def storedBytes(poolBytes: Long): Long = poolBytes / 4 * 3
 
   /** How much of it its layouts may hold. The rest of them is in scratch files. */
   def layoutBytes(poolBytes: Long): Long = poolBytes / 20 * 11

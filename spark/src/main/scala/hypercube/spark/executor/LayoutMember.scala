@@ -5,7 +5,7 @@ import java.util.function.Consumer
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.exchange.{PeerExchange, PriorityThreadPool}
+import hypercube.core.exchange.{MemoryQueue, PeerExchange, PriorityThreadPool}
 import hypercube.core.layout.{LayoutBuilder, LayoutStorage, LocalLayout, ShardAssignment}
 import hypercube.core.reduce.{ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.ColumnarRows
@@ -24,6 +24,7 @@ private final class LayoutMember(
     open: LayoutCommand.Open,
     pool: PriorityThreadPool,
     space: LayoutSpace,
+    workspace: MemoryQueue,
     send: (PeerAddress, Array[Byte]) => CompletableFuture[_])
     extends PeerExchange.Host {
   val exchange = new PeerExchange(open.self, open.members.size, this)
@@ -60,7 +61,7 @@ private final class LayoutMember(
 
   def build(command: LayoutCommand.Build): CompletableFuture[BuiltLayout] = {
     base = command
-    val scans = new LayoutMember.Scans(command.tables, command.settings)
+    val scans = new LayoutMember.Scans(command.tables, command.settings, workspace)
     build(
       new LayoutBuilder(LayoutMember.BaseOperation, command.spec, assignment, exchange, pool, storage, scans),
       storage) { layout =>
@@ -71,7 +72,7 @@ private final class LayoutMember(
   /** A failure leaves the layout whole. The other members wait for this one until the table is dropped. */
   def add(command: LayoutCommand.AddTable): CompletableFuture[BuiltLayout] = {
     val spec = base.spec.withTables(java.util.List.of(command.table))
-    val scans = new LayoutMember.Scans(Seq(command.scan), base.settings)
+    val scans = new LayoutMember.Scans(Seq(command.scan), base.settings, workspace)
     val own = newStorage()
     val builder = new LayoutBuilder(LayoutMember.operationOf(command.id), spec, assignment, exchange, pool, own, scans)
     val table = new LayoutMember.AddedTable(builder, own)
@@ -103,6 +104,12 @@ private final class LayoutMember(
   def survivors(set: SurvivorSet, shard: Int): Iterator[ColumnarRows] = {
     reducer.join().ended(set.reduction).get()
     reducer.join().survivors(set.reduction, set.atom, shard, set.keys, set.columns).asScala
+  }
+
+  /** It may wait as [[survivors]] does. */
+  def stringBytes(set: SurvivorSet): Long = {
+    reducer.join().ended(set.reduction).get()
+    reducer.join().stringBytes(set.reduction, set.atom, set.columns)
   }
 
   def close(): Unit = {
@@ -142,7 +149,8 @@ private object LayoutMember {
     @volatile var layout: Option[LocalLayout] = None
   }
 
-  private final class Scans(tables: Seq[TableScan], settings: SessionSettings) extends LayoutBuilder.Host {
+  private final class Scans(tables: Seq[TableScan], settings: SessionSettings, override val workspace: MemoryQueue)
+      extends LayoutBuilder.Host {
     override def splits(table: Int): Array[Int] = tables(table).splits.keys.toArray.sorted
 
     /** As in a task, each split has a copy of the scan to itself. */

@@ -41,6 +41,9 @@ object LayoutCommand {
   /** Goes to the member that was told to reduce, which tells the others. */
   final case class Release(id: Long, reason: String) extends LayoutCommand
 
+  /** Goes to every member. Answered with the bytes that each set's strings have there. */
+  final case class Measure(survivors: Seq[SurvivorSet]) extends LayoutCommand
+
   /** Answered with the blocks of one shard's survivors. */
   final case class Pack(survivors: SurvivorSet, shard: Int) extends LayoutCommand
 

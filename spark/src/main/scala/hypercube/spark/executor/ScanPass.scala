@@ -20,12 +20,18 @@ sealed trait ScanPass[R <: AnyRef] extends Serializable {
 
   def merge(left: R, right: R): R
 
+  /** About what one split's result takes on its way, however few its rows are. */
+  def resultBytes: Long
+
   final def mergeAll(results: Iterable[AnyRef]): Option[R] = results.map(_.asInstanceOf[R]).reduceOption(merge)
 }
 
 /** Collects statistics. Its result holds a sketch for each request, by the request's index. */
 final case class StatisticsPass(requests: Seq[StatisticsRequest]) extends ScanPass[Map[Int, AtomSketch]] {
   override def atoms: Long = requests.map(_.twins).sum
+
+  /** A count takes a byte or two, and the rest is for the names of frequent keys. */
+  override def resultBytes: Long = requests.map(request => request.keys.size * (2L * request.slots + 8192)).sum
 
   override def run(
       scanTask: ScanTaskDescriptor,
@@ -64,6 +70,9 @@ final case class MapPassResult(totals: TileTotals, digests: Map[Int, Long], outp
 /** The map side. As a `dryRun` it packs the same tiles and throws them away, which makes an estimate exact. */
 final case class MapPass(routing: TileRouting, blockRows: Int, dryRun: Boolean) extends ScanPass[MapPassResult] {
   override def atoms: Long = -1
+
+  /** Three counts for each tile. */
+  override def resultBytes: Long = 8L * routing.tiles
 
   override def run(
       scanTask: ScanTaskDescriptor,

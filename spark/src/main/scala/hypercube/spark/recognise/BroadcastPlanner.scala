@@ -1,18 +1,25 @@
 package hypercube.spark.recognise
 
 import org.apache.spark.sql.catalyst.expressions._
-import org.apache.spark.sql.catalyst.plans.{Inner, LeftOuter}
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, First, Last, Max, Min}
+import org.apache.spark.sql.catalyst.plans.{Inner, LeftExistence, LeftOuter}
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.{UnsafeRowUtils, toPrettySQL}
 
 /**
- * Decides whether a block's largest input can stay where it is, by sizes that are known without reading a row.
+ * Decides whether a block's largest input can stay where it is, by sizes that are known without reading a row. Only if it
+ * then could are the other inputs measured, where their schema or their files do not tell how large they are.
  *
  * @param leastRows a smaller input is not worth leaving in place
  * @param copies how often each row of the other inputs would move
  * @param mostGuessedBytes a table that does not know its rows is copied only up to this size
+ * @param measure gives the size of a plain plan's columns at these places
  */
-private[spark] final class BroadcastPlanner(leastRows: Long, copies: Int, mostGuessedBytes: Long) {
+private[spark] final class BroadcastPlanner(
+    leastRows: Long,
+    copies: Int,
+    mostGuessedBytes: Long,
+    measure: (LogicalPlan, Seq[Int]) => Option[BroadcastPlanner.Size]) {
   import BroadcastPlanner._
 
   def canStay(joins: FlattenedJoins): Boolean = choose(joins).isDefined
@@ -43,9 +50,45 @@ private[spark] final class BroadcastPlanner(leastRows: Long, copies: Int, mostGu
     if streamedRows >= leastRows
     others = joins.inputs.filter(_ ne streamed)
     copied = others.flatMap(input => mostRows(input).map(Copied(input, _))) if copied.size == others.size
-    if copied.forall(_.isSmall) && copied.map(_.rows).sum * LeastRatio.max(2L * copies) <= streamedRows
-    steps <- order(Seq(streamed), copied, joins.conditions)
+    if copied.forall(_.rows <= MostRows) && copied.map(_.rows).sum * LeastRatio.max(2L * copies) <= streamedRows
+    steps <- order(Seq(streamed), copied, joins.conditions) if areSmall(others)
   } yield Choice(streamed, streamedRows, steps)
+
+  /** The driver holds them all at once, each in several forms. */
+  private def areSmall(inputs: Seq[LogicalPlan]): Boolean = {
+    val bytes = inputs.map { input =>
+      val (fixed, wide) = input.output.partition(column => UnsafeRow.isMutable(column.dataType))
+      mostSize(input, wide)
+        .filter(_.rows <= MostRows)
+        .fold(Double.PositiveInfinity)(size => size.rows.toDouble * fixed.map(_.dataType.defaultSize).sum + size.bytes)
+    }
+    bytes.forall(_ <= MostBytes) && bytes.sum <= Runtime.getRuntime.maxMemory / HeapParts
+  }
+
+  /** A ceiling on the rows, and on the bytes of these columns, which have no fixed width. None if there is no telling. */
+  private def mostSize(plan: LogicalPlan, wide: Seq[Attribute]): Option[Size] = {
+    def places = wide.map(column => plan.output.indexWhere(_.exprId == column.exprId))
+    def fromInput(columns: Seq[NamedExpression]) = {
+      val origins = places.map(columns).flatMap(originOf)
+      if (origins.size == wide.size) mostSize(plan.children.head, origins) else None
+    }
+    RowBound.of(plan)(RowBound.certain).filter(_ => wide.isEmpty).map(Size(_, 0)).orElse {
+      plan match {
+        case _ if Repeatability.isPlain(plan) =>
+          mostRows(plan).filter(_ <= MostRows).flatMap(_ => measure(plan, places))
+        case project: Project => fromInput(project.projectList)
+        case aggregate: Aggregate => fromInput(aggregate.aggregateExpressions)
+        case _: Filter | _: Window | _: Sort | _: GlobalLimit | _: LocalLimit | Join(_, _, LeftExistence(_), _, _)
+            if wide.forall(plan.children.head.outputSet.contains) =>
+          mostSize(plan.children.head, wide)
+        case union: Union =>
+          union.children.foldLeft(Option(Size(0, 0))) { (sum, branch) =>
+            sum.flatMap(size => mostSize(branch, places.map(branch.output)).map(_ + size))
+          }
+        case _ => None
+      }
+    }
+  }
 
   /** A guess must be of a table that can be counted before the estimate is given. */
   private def mostRows(input: LogicalPlan): Option[Long] = RowBound.of(input) {
@@ -87,13 +130,17 @@ private[spark] final class BroadcastPlanner(leastRows: Long, copies: Int, mostGu
   }
 }
 
-private object BroadcastPlanner {
+private[spark] object BroadcastPlanner {
+  final case class Size(rows: Long, bytes: Long) {
+    def +(other: Size): Size = Size(rows + other.rows, bytes + other.bytes)
+  }
 
   /** The driver hashes a copied input on one thread, which must cost less than the large input's share of a core. */
   private val LeastRatio = 4L
 
-  private val MostRows = 4000000L
-  private val MostBytes = 256L << 20
+  val MostRows = 4000000L
+  val MostBytes: Long = 256L << 20
+  private val HeapParts = 8
 
   /** A hash join tries every row of a key against a range, where a cell would search for it. */
   private val MostRangedRows = 4096L
@@ -103,12 +150,20 @@ private object BroadcastPlanner {
   private final case class Copied(plan: LogicalPlan, rows: Long) {
     def has(column: Attribute): Boolean = plan.outputSet.contains(column)
 
-    def isSmall: Boolean = rows <= MostRows && rows * plan.schema.defaultSize <= MostBytes
   }
 
   private final case class Choice(streamed: LogicalPlan, streamedRows: Long, steps: Seq[Step])
 
   private final case class Step(input: LogicalPlan, keys: Seq[Expression], conditions: Seq[Expression])
+
+  /** The column of the operator's input that each of the values is one of. */
+  private def originOf(value: Expression): Option[Attribute] = value match {
+    case column: Attribute => Some(column)
+    case Alias(child, _) => originOf(child)
+    case aggregate: AggregateExpression => originOf(aggregate.aggregateFunction)
+    case _: Min | _: Max | _: First | _: Last => originOf(value.children.head)
+    case _ => None
+  }
 
   /** Spark hashes a key's bytes, so equal keys must have the same. */
   private def isKey(condition: Expression, input: Copied): Boolean = condition match {

@@ -42,6 +42,13 @@ private[spark] object RowBound {
     case _ => None
   }
 
+  /** As [[stated]], without a catalogue's statistics, which may be stale. */
+  def certain(plan: LogicalPlan): Option[Long] = plan match {
+    case _: CubeJoin | _: Materialized => None
+    case leaf: LeafNode => TableSnapshot.of(leaf).map(_.rows).orElse(leaf.maxRows)
+    case _ => None
+  }
+
   /** What a leaf's size suggests, if it has at most so many bytes. */
   def guessed(plan: LogicalPlan, mostBytes: Long): Option[Long] = plan match {
     case leaf: LeafNode =>
