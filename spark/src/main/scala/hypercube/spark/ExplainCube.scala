@@ -53,8 +53,7 @@ private object ExplainCube extends SparkStrategy {
    */
   def estimate(session: classic.SparkSession, optimised: LogicalPlan): QueryEstimate = session.withActive {
     val conf = HypercubeSettings.tuning(session.sessionState.conf)
-    def computesNothing = !ComparedAggregates.existIn(optimised) &&
-      OpenedPlan.scansOf(OpenedPlan.of(session, optimised)).forall(_.computed.isEmpty)
+    def computesNothing = OpenedPlan.scansOf(OpenedPlan.of(session, optimised)).forall(_.computed.isEmpty)
     QueryScopes.of(session.sparkContext).apart { scope =>
       val stats = new QueryStats(_ => (), () => ())
       val mayReduce = RecogniseMultiJoins.appliesTo(optimised) && !QueryReducer.isInBatch(session) &&

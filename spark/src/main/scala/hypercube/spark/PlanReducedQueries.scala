@@ -1,15 +1,12 @@
 package hypercube.spark
 
-import hypercube.spark.batch.{QueryReducer, ReducedPlan, SingleTaskJoinExec, SurvivorScan, SurvivorScanExec}
+import hypercube.spark.batch.{QueryReducer, ReducedPlan, SurvivorScan, SurvivorScanExec}
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.driver.{HypercubeConf, HypercubeSettings}
-import hypercube.spark.recognise.scans.OpenedPlan
-import hypercube.spark.recognise.{ComparedAggregates, Materialized, RepeatedChoices, StagedPlan}
+import hypercube.spark.recognise.RepeatedChoices
 import hypercube.spark.rules.RecogniseMultiJoins
 import hypercube.spark.scope.QueryScopes
-import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
 import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.catalyst.util.UnsafeRowUtils
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.datasources.WriteFiles
 import org.apache.spark.sql.execution.{CoalesceExec, SparkPlan, SparkStrategy, UnionExec}
@@ -21,27 +18,20 @@ import org.apache.spark.sql.hypercube.PlanInternals
  */
 private final class PlanReducedQueries(session: SparkSession) extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
-    case ReturnAnswer(root) => reduced(root, root).map(planLater).toSeq
+    case ReturnAnswer(root) => reduced(root).map(planLater).toSeq
     case query: ReducedQuery =>
-      val overSurvivors = PlanInternals.physical(session, query.reduced.plan)
-      Seq(ReducedQueryExec(query.output, overSurvivors, query.reduced.mayRaiseFalsely)(query))
-    case query: StagedQuery => Seq(StagedQueryExec(query.output)(query))
+      Seq(ReducedQueryExec(query.output, PlanInternals.physical(session, query.reduced.plan))(query))
     case scan: SurvivorScan => Seq(SurvivorScanExec(scan.output, scan.rows, scan.partitioning))
     case union: Union if SurvivorScan.isOneTask(union) => Seq(CoalesceExec(1, UnionExec(union.children.map(planLater))))
-    case ExtractEquiJoinKeys(kind, leftKeys, rightKeys, others, _, left, right, JoinHint.NONE)
-        if SurvivorScan.isOneTask(plan) && others.forall(_.deterministic) &&
-          leftKeys.forall(key => UnsafeRowUtils.isBinaryStable(key.dataType)) =>
-      Seq(SingleTaskJoinExec(leftKeys, rightKeys, kind, others, planLater(left), planLater(right)))
     case _ => Nil
   }
 
-  /** @param whole the plan that Spark has asked for, of which `root` is a part */
-  private def reduced(root: LogicalPlan, whole: LogicalPlan): Option[LogicalPlan] = root match {
+  private def reduced(root: LogicalPlan): Option[LogicalPlan] = root match {
     case _: Tail => None
     case _ if PlanReducedQueries.consumesRows(root) =>
       Option
         .when(root.children.size == 1 && RecogniseMultiJoins.appliesTo(root))(root.children.head)
-        .flatMap(reduced(_, whole))
+        .flatMap(reduced)
         .map(query => root.withNewChildren(Seq(query)))
     case query =>
       val conf = HypercubeSettings.tuning(session.sessionState.conf)
@@ -52,11 +42,7 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
         .flatMap(_ => QueryStatsRegistry.current(session))
         .filter(_.mayReduce)
         .flatMap { stats =>
-          val stages = Option.when(mayReduce(query))(query).flatMap(staged(_, whole))
-          if (stages.isDefined) {
-            PreparedJoins.withhold(query)
-            stages
-          } else if (RepeatedChoices.existIn(query)) {
+          if (RepeatedChoices.existIn(query)) {
             // This also holds back its subqueries and its blocks' inputs, which are planned later and see only one copy.
             stats.giveUpReducing("the query may make one arbitrary choice, or round one floating sum, in two places")
             None
@@ -81,25 +67,11 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
       }
     }
   }
-
-  /**
-   * The optimiser has made each copy of a GROUP BY different, so the stages are cut from the query as it was analysed. One
-   * that stores an arbitrary choice is left whole, since that choice must be made once.
-   */
-  private def staged(query: LogicalPlan, whole: LogicalPlan): Option[LogicalPlan] = for {
-    _ <- Option.when(
-      ComparedAggregates.existIn(query) && !OpenedPlan.leavesOf(query).exists(_.isInstanceOf[Materialized]))(())
-    analysed <- PlanInternals.beforeOptimising(session, whole)
-    plan <- StagedPlan.of(session, analysed) if !RepeatedChoices.existIn(plan.rest)
-  } yield StagedQuery(query.output)(plan, query)
 }
 
 private object PlanReducedQueries {
 
-  /** The rows that a command writes or that become objects, or else the plan itself. */
-  def queryOf(root: LogicalPlan): LogicalPlan = if (consumesRows(root)) queryOf(root.children.head) else root
-
-  /** Such a step stays outside the reduced query, whose rows may have to be stored. */
+  /** A command that writes the rows, or a step that makes objects of them, stays outside the reduced query. */
   private def consumesRows(step: LogicalPlan): Boolean = step match {
     case _: Command | _: WriteFiles => true
     case _ => step.children.nonEmpty && !PlanInternals.holdsNoJvmObjects(step)

@@ -4,7 +4,7 @@ import java.util.concurrent.locks.ReentrantLock
 
 import scala.collection.mutable
 
-import hypercube.spark.batch.{GridBlock, QueryReducer, ReducedJoin}
+import hypercube.spark.batch.{QueryReducer, ReducedJoin}
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.driver.{BroadcastExecution, HypercubeSettings, JoinProgress, MultiwayJoinExecution}
 import hypercube.spark.recognise.{BroadcastBlock, BroadcastJoins, CubeJoin, JoinBlock, MultiJoin, Repeatability}
@@ -102,9 +102,8 @@ private object PreparedJoins {
     joins
   }
 
-  /** A staged query's blocks are replaced twice: by those of what is left after its stages, and when that is reduced. */
   private def asPlanned(joins: JoinBlock): Seq[JoinBlock] =
-    synchronized(replacements.get(joins.block)).fold(Seq(joins))(_.flatMap(asPlanned))
+    synchronized(replacements.getOrElse(joins.block, Seq(joins)))
 
   private def ofThisQuery(session: SparkSession): Option[PreparedJoins] = for {
     id <- Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
@@ -130,13 +129,8 @@ private object PreparedJoins {
     } catch {
       case error @ InputEvaluationException() =>
         listener.forget(progress)
-        cube.block match {
-          // The query then runs as it was written, and keeps the estimate that Spark's joins would not have.
-          case grid: GridBlock if grid.cutsGroups => () => throw error
-          case _ =>
-            val leaveToSpark = fallback.after(error)
-            () => cube.fallback(session, leaveToSpark).executedPlan.execute()
-        }
+        val leaveToSpark = fallback.after(error)
+        () => cube.fallback(session, leaveToSpark).executedPlan.execute()
     }
   }
 }

@@ -30,7 +30,6 @@ final class QueryStats private[spark] (
   @volatile private var isReducing = !isAside
   private var furthest = 0.0
   private val unplanned = new AtomicInteger
-  private val tentative = new AtomicInteger
   private val waits = new AtomicInteger
 
   def report(): QueryReport = {
@@ -120,13 +119,6 @@ final class QueryStats private[spark] (
     listener.follow(none)
   }
 
-  /** An estimate that is told during this work does not claim to be the whole query's, since the query may run again. */
-  private[spark] def tentatively[T](work: => T): T = {
-    tentative.incrementAndGet()
-    try work
-    finally tentative.decrementAndGet()
-  }
-
   /** Adaptive execution plans a block again after each stage, and it counts once. */
   private[spark] def planned(block: AnyRef): Unit = synchronized {
     if (knownBlocks.put(block, ()).isEmpty) plannedBlocks += 1
@@ -153,9 +145,7 @@ final class QueryStats private[spark] (
   private def estimateSoFar: QueryEstimate = {
     val soFar = estimate
     val later = "the query's other blocks of joins. Each is estimated before its own rows move."
-    val again = "a second run of the query, should its reduced plan raise an error. That would be estimated first."
-    val leftOut = Option.unless(unplanned.get == 0 && soFar.blocks.size >= synchronized(plannedBlocks))(later) ++
-      Option.when(tentative.get > 0)(again)
+    val leftOut = Option.unless(unplanned.get == 0 && soFar.blocks.size >= synchronized(plannedBlocks))(later)
     new QueryEstimate(soFar.blocks, soFar.fallbacks, leftOut.toSeq.asJava, soFar.scans)
   }
 

@@ -78,8 +78,7 @@ class BoundedWorkTest {
     }
 
     @Test
-    @KnownIssue(name = "stage-ignores-its-readers-filter", failsWith = "evaluations, where Spark's plan makes")
-    void aStageComputesOnlyTheGroupsThatItsReaderWants() {
+    void aBatchComputesOnlyTheGroupsThatTheirReaderWants() {
         Snapshots.define(spark, "limits", "SELECT id, 10 AS most FROM range(20)");
         var sql = """
             WITH gaps AS (

@@ -141,7 +141,6 @@ class ChangingExecutorsTest {
     }
 
     @Test
-    @KnownIssue(name = "staying-input-moves", failsWith = FirstEstimate.BROKEN)
     void anInputThatIsSaidToStayDoesNotMove() {
         spark.conf().set("spark.hypercube.stayRows", 1000);
         Snapshots.define(spark, "t", "SELECT id, id % 2000 AS branch, id * 7 % 50000 AS src FROM range(200000)");
@@ -156,15 +155,17 @@ class ChangingExecutorsTest {
         FirstEstimate.of(spark, sql, () -> {}).assertKept();
     }
 
-    /** The query may have to run again, so its result is stored on a second executor. */
+    /** The rows of a LIMIT that is laid out are stored on a second executor. */
     @Test
     @KnownIssue(name = "traffic-not-counted", failsWith = "bytes are reported")
     void networkBytesCountTheCopiesOfStoredRows() {
         int textBytes = 20_000;
-        var sql = "SELECT rpad(a.id, %d, 'x') %s AND (a.id + 1) %% 1 = b.id %% 1".formatted(textBytes, Hops.RING);
+        var sql = """
+            SELECT a.text FROM (SELECT -1 - id AS dst, rpad(id, %d, 'x') AS text FROM range(0, 200, 1, 1) LIMIT 100) a
+            JOIN hops b ON b.src = a.dst""".formatted(textBytes);
         var outcome = Outcome.inABatch(spark, sql);
 
-        long copiedBytes = outcome.report().otherRows() * textBytes;
+        long copiedBytes = 100L * textBytes;
         long reported = outcome.report().networkBytes();
         assertTrue(
                 reported >= copiedBytes,

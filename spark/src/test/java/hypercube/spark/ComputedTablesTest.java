@@ -9,8 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.report.QueryEstimate;
 import hypercube.spark.driver.DriverRuntime;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -29,16 +27,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(300)
 class ComputedTablesTest {
     /** Its sums are decimals that are too wide for a word. */
-    static final String PAIRS = """
+    private static final String PAIRS = """
             WITH pairs AS (
               SELECT src, dst, min(id) AS id, max(day) AS day, sum(CAST(id AS DECIMAL(14, 2))) AS total
               FROM hops GROUP BY src, dst)
             """;
 
-    static final String RING_OF_PAIRS = PAIRS + """
+    private static final String RING_OF_PAIRS = PAIRS + """
             SELECT a.id, b.total, c.day FROM pairs a
             JOIN pairs b ON b.src = a.dst AND b.total BETWEEN a.total AND a.total * 1.01
             JOIN pairs c ON c.src = b.dst AND c.dst = a.src AND c.day > b.day""";
+
+    /** Its first hop is stored and laid out. */
+    static final String RING_OF_THE_FIRST = """
+            SELECT a.id, b.id AS next, c.day FROM (SELECT * FROM hops ORDER BY id LIMIT 3000) a
+            JOIN hops b ON b.src = a.dst JOIN hops c ON c.src = b.dst AND c.dst = a.src AND c.day > b.day""";
 
     private static final String TRACE = """
             WITH
@@ -57,25 +60,17 @@ class ComputedTablesTest {
     }
 
     @Test
-    void groupsThatEveryHopReadsAreComputedOnceAndThinnedByTheirSums() {
-        var outcome = withTables(1, RING_OF_PAIRS);
+    void itsRowsAreStoredTwiceAndThinTheirNeighbours() {
+        var outcome = withTables(1, RING_OF_THE_FIRST);
         assertTrue(outcome.report().shuffledRows() < Hops.ROWS, outcome.report().estimate()::text);
-        assertTrue(outcome.report().otherRows() >= 2 * (Hops.ROWS - 1), "its two copies are reported");
+        assertTrue(outcome.report().otherRows() >= 2 * 2999, "its two copies are reported");
     }
 
-    @Test
-    void aTraceCostsWhatItsFrontiersTouch() {
+    @ParameterizedTest
+    @ValueSource(strings = {RING_OF_PAIRS, TRACE})
+    void groupsThatAJoinComparesAreLeftToTheirReaders(String sql) {
         spark.conf().set("spark.hypercube.eager", true);
-        Hypercube.expect(spark.sql(TRACE));
-        List<QueryEstimate> estimates = new ArrayList<>();
-        try (var watch = Hypercube.watch(spark, estimates::add)) {
-            new Outcome(Answer.of(spark.sql(TRACE)), watch.report()).assertAnswer(Outcome.pairwise(spark, TRACE));
-            assertEquals(2, tablesIn(watch.report().estimate()));
-            assertEquals(2, watch.report().blocks().size(), "the second frontier is joined once for its two readers");
-            assertTrue(watch.report().shuffledRows() <= 4 * Hops.ROWS / 50);
-        }
-        assertFalse(estimates.get(0).leftOut().isEmpty(), "the first estimate says that another will come");
-        assertTrue(estimates.get(estimates.size() - 1).leftOut().isEmpty());
+        withTables(0, sql);
     }
 
     @ParameterizedTest
@@ -86,7 +81,7 @@ class ComputedTablesTest {
                 "(VALUES (3), (3), (NULL), (7000), (-1)) s(account)",
                 "range(0, 900, 9) s(account)"
             })
-    void soIsASmallInputThatNoReductionSeesInto(String suspects) {
+    void aSmallInputThatNoReductionSeesIntoIsLaidOut(String suspects) {
         var outcome = withTables(
                 1,
                 "SELECT a.id, b.id FROM " + suspects
@@ -96,8 +91,8 @@ class ComputedTablesTest {
     }
 
     @Test
-    void aBlockBesideTheStagesIsEstimatedOnceAndAsItIsReduced() {
-        var outcome = withTables(1, RING_OF_PAIRS + " UNION ALL SELECT a.id, b.id, c.day " + Hops.RING);
+    void aBlockBesideItIsEstimatedOnceAndAsItIsReduced() {
+        var outcome = withTables(1, RING_OF_THE_FIRST + " UNION ALL SELECT a.id, b.id, c.day " + Hops.RING);
         assertEquals(
                 2, outcome.report().estimate().blocks().size(), outcome.report().estimate()::text);
         assertEquals(1, outcome.accuracy());
@@ -117,7 +112,7 @@ class ComputedTablesTest {
                 "sum(src - 9); a.x < b.x AND 10 / a.x > 0 AND a.src > 20",
                 "sum(CAST(id AS DECIMAL(28, 2)) * 100000000000000); a.x < b.x"
             })
-    void aStageRaisesNoErrorThatTheQueryWouldNot(String value, String condition) {
+    void aGroupRaisesNoErrorThatTheQueryWouldNot(String value, String condition) {
         spark.conf().set("spark.hypercube.eager", true);
         withTables(0, """
                 WITH g AS (SELECT src, dst, max(day) AS day, %s AS x FROM hops GROUP BY 1, 2)
@@ -126,7 +121,7 @@ class ComputedTablesTest {
 
     @Test
     void aColumnThatNoReaderWantsIsNotComputed() {
-        withTables(1, RING_OF_PAIRS.replace("AS day,", "AS day, count(*) / count_if(day > 2) AS ratio,"));
+        withTables(0, RING_OF_PAIRS.replace("AS day,", "AS day, count(*) / count_if(day > 2) AS ratio,"));
     }
 
     @Test
@@ -141,11 +136,11 @@ class ComputedTablesTest {
     void theQueryKeepsItsOrderAndOneClock() {
         var sql = RING_OF_PAIRS.replace("max(day) AS day", "max(day) AS day, max(now()) AS at")
                 + " WHERE a.at = now() ORDER BY a.id DESC LIMIT 20";
-        assertEquals(Outcome.pairwise(spark, sql), withTables(1, sql).answer());
+        assertEquals(Outcome.pairwise(spark, sql), withTables(0, sql).answer());
     }
 
     @Test
-    void aQueryThatIsWrittenIsStagedAndLeavesNothingBehind(@TempDir Path folder) throws Exception {
+    void aQueryThatIsWrittenLeavesNothingBehind(@TempDir Path folder) throws Exception {
         Outcome.inABatch(spark, "SELECT count(*) FROM hops a JOIN hops b ON b.src = a.dst");
         var runtime = DriverRuntime.of(spark.sparkContext());
         var memory = runtime.memoryForCells();
@@ -154,7 +149,7 @@ class ComputedTablesTest {
         var out = folder.resolve("rings").toString();
         try (var scope = Hypercube.scope(spark);
                 var watch = Hypercube.watch(spark, estimate -> {})) {
-            spark.sql(RING_OF_PAIRS).write().partitionBy("day").parquet(out);
+            spark.sql(RING_OF_THE_FIRST).write().partitionBy("day").parquet(out);
             assertEquals(1, tablesIn(watch.report().estimate()));
             assertNotEquals(memory, runtime.memoryForCells(), "the table's memory is accounted");
         }
@@ -163,7 +158,7 @@ class ComputedTablesTest {
                 "its rows are deleted",
                 () -> blocks.getMatchingBlockIds(id -> id.isRDD()).forall(before::contains));
         assertEquals(
-                Outcome.pairwise(spark, RING_OF_PAIRS).sorted(),
+                Outcome.pairwise(spark, RING_OF_THE_FIRST).sorted(),
                 Answer.of(spark.read().parquet(out)).sorted());
     }
 
@@ -179,8 +174,8 @@ class ComputedTablesTest {
                     assertNotEquals(memory, runtime.memoryForCells(), "the table is there");
                     context.cancelJobGroup("rings");
                 })) {
-            var failure =
-                    assertThrows(Exception.class, () -> spark.sql(RING_OF_PAIRS).collect());
+            var failure = assertThrows(
+                    Exception.class, () -> spark.sql(RING_OF_THE_FIRST).collect());
             assertTrue(ExceptionUtils.getStackTrace(failure).contains("cancelled"), failure::toString);
             assertFalse(ExceptionUtils.getStackTrace(failure).contains("the table is there"));
         } finally {

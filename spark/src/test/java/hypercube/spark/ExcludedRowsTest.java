@@ -63,7 +63,6 @@ class ExcludedRowsTest {
                 "LEFT ANTI JOIN quarantine q ON q.id = p.id",
                 "LEFT JOIN quarantine q ON q.id = p.id WHERE q.id IS NULL"
             })
-    @KnownIssue(name = "night-error-on-excluded-row", failsWith = "CAST_INVALID_INPUT")
     void aSingleTaskComputesNoColumnOfARowThatItsJoinDrops(String join) {
         // Spark then broadcasts the quarantine, as it would a stored table of this size.
         spark.conf().set("spark.sql.defaultSizeInBytes", 1000);
@@ -80,11 +79,11 @@ class ExcludedRowsTest {
     }
 
     @Test
-    @KnownIssue(name = "night-rand-in-a-key", failsWith = "NullPointerException")
     void aSingleTaskMayDrawRandomValuesInItsJoinKey() {
         var sql = """
             SELECT t.id FROM t JOIN quarantine q ON q.id = t.src WHERE t.src + floor(rand()) IN (
               SELECT u.src FROM t u JOIN quarantine v ON v.id = u.src)""";
+        assertAnswered(sql, () -> Outcome.of(spark, sql));
         assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
     }
 

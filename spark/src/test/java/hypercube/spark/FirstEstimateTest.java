@@ -40,7 +40,6 @@ class FirstEstimateTest {
 
     /** Every account pays several times, so only a part of a group can divide by zero. */
     @Test
-    @KnownIssue(name = "rerun-outgrows-estimate", failsWith = FirstEstimate.BROKEN)
     void whenAReducedQueryMeetsAnErrorThatIsNotItsOwn() {
         assertKeptInABatch("""
             SELECT count(*), sum(share), sum(receipts) FROM t a JOIN (
@@ -62,16 +61,20 @@ class FirstEstimateTest {
         assertKept(sql);
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"""
-        WITH one AS (SELECT dst, min(cents) AS least FROM t WHERE id < 3 GROUP BY dst),
-        two AS (SELECT t.dst, min(t.cents) AS least FROM one f JOIN t ON t.src = f.dst AND t.cents > f.least / 9 GROUP BY t.dst)
-        SELECT count(*) FROM two f JOIN t ON t.src = f.dst AND t.cents > f.least / 9""", """
-        SELECT count(*) FROM (SELECT DISTINCT a.kind FROM t a JOIN t b ON b.src = a.dst WHERE a.cents > 99000) s
-        JOIN kinds k ON k.kind = s.kind"""})
+    @Test
+    void whenTheFrontiersOfATraceFeedEachOther() {
+        assertKeptInABatch("""
+            WITH one AS (SELECT dst, min(cents) AS least FROM t WHERE id < 3 GROUP BY dst),
+            two AS (SELECT t.dst, min(t.cents) AS least FROM one f JOIN t ON t.src = f.dst AND t.cents > f.least / 9 GROUP BY t.dst)
+            SELECT count(*) FROM two f JOIN t ON t.src = f.dst AND t.cents > f.least / 9""");
+    }
+
+    @Test
     @KnownIssue(name = "later-blocks-outgrow-estimate", failsWith = FirstEstimate.BROKEN)
-    void whenStagesOrSingleCellsFeedEachOther(String sql) {
-        assertKeptInABatch(sql);
+    void whenSingleCellsFeedEachOther() {
+        assertKeptInABatch("""
+            SELECT count(*) FROM (SELECT DISTINCT a.kind FROM t a JOIN t b ON b.src = a.dst WHERE a.cents > 99000) s
+            JOIN kinds k ON k.kind = s.kind""");
     }
 
     @ParameterizedTest
@@ -87,8 +90,7 @@ class FirstEstimateTest {
     }
 
     @Test
-    @KnownIssue(name = "stage-outside-estimate", failsWith = FirstEstimate.BROKEN)
-    void whenAStageIsLaidOut() {
+    void whenAJoinComparesTheSumsOfGroups() {
         assertKeptInABatch(PAIRS + """
             SELECT count(*) FROM pairs a JOIN pairs b ON b.src = a.dst AND b.total BETWEEN a.total * 0.8 AND a.total
             JOIN pairs c ON c.src = b.dst AND c.dst = a.src AND c.total BETWEEN b.total * 0.8 AND b.total""");
@@ -108,7 +110,6 @@ class FirstEstimateTest {
     }
 
     @Test
-    @KnownIssue(name = "single-cell-fetches-twice", failsWith = "The cell's rows were fetched again")
     void whenAFullJoinReadsASingleCellsInputTwice() {
         Snapshots.define(spark, "tiers", "SELECT id AS tier, 30000 * id AS least FROM range(1, 4)");
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10m");

@@ -23,8 +23,7 @@ class GroupsInPlaceTest {
     static final Map<String, Object> SETTINGS = Map.of(
             "spark.hypercube.eager", true,
             "spark.hypercube.shards", 5,
-            "spark.hypercube.slices", 1,
-            "spark.hypercube.stayRows", 100);
+            "spark.hypercube.slices", 1);
 
     static final String BOTH = "(SELECT payer, payee, at, amount FROM pays UNION ALL SELECT * FROM outs)";
 
@@ -70,18 +69,18 @@ class GroupsInPlaceTest {
             DISTINCT, then a key | SELECT payee, count(*) FROM (SELECT DISTINCT payer, payee, amount FROM pays) GROUP BY payee
             a window             | SELECT id, lag(amount) OVER (PARTITION BY payer ORDER BY at, id) FROM pays
             a union              | SELECT payer, count(DISTINCT payee), sum(amount) FROM BOTH GROUP BY payer
-            a lookup below       | SELECT payer, sum(amount * rate) FROM pays JOIN rates ON day = date(at) GROUP BY payer
             """)
     void nothingIsShuffled(String name, String query) {
         var outcome = run(query);
         assertTrue(survivors(outcome) > 0, outcome.report().fields()::toString);
         assertEquals(0, outcome.report().otherRows());
-        assertTrue(outcome.report().shuffledRows() <= 40);
+        assertEquals(0, outcome.report().shuffledRows());
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "SELECT payer, sum(amount * rate) FROM pays JOIN rates ON day = date(at) GROUP BY payer",
                 "SELECT * FROM (SELECT payer, count(*) FROM pays GROUP BY payer) FULL JOIN (SELECT payee, count(*) FROM outs GROUP BY payee) ON payer = payee",
                 "SELECT * FROM (SELECT payer, count(*) FROM pays GROUP BY payer) a FULL JOIN (SELECT 'a' || id AS payer FROM range(999)) USING (payer)",
                 "SELECT who, count(*) FROM (SELECT payer AS who FROM pays UNION ALL SELECT payee FROM outs UNION ALL SELECT 'hub') GROUP BY who",

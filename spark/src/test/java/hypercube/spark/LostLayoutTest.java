@@ -105,13 +105,13 @@ class LostLayoutTest {
         assertEquals(inOneCell ? 1 : 0, outcome.singleCells());
     }
 
-    /** The rows of its stage are read again from their second copies. */
+    /** The rows of its LIMIT are read again from their second copies. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void underAQueryThatHasLaidOutATableOfItsOwn(boolean inAPass) throws Exception {
         var pass = new Tripwire(signals, SemiJoinReducer.class, Tripwire.Effect.CRASH).defineIn(spark);
-        var sql = ComputedTablesTest.RING_OF_PAIRS + (inAPass ? " AND tripwire(b.src) >= 0" : "");
-        expected = Outcome.pairwise(spark, ComputedTablesTest.RING_OF_PAIRS);
+        var sql = ComputedTablesTest.RING_OF_THE_FIRST + (inAPass ? " AND tripwire(b.src) >= 0" : "");
+        expected = Outcome.pairwise(spark, ComputedTablesTest.RING_OF_THE_FIRST);
         chooseWay(true);
         var isKilled = new AtomicBoolean(inAPass);
         var outcome = survives(sql, estimate -> {
@@ -173,8 +173,8 @@ class LostLayoutTest {
                 ON b.src = a.dst WHERE a.id = 7""";
         var outcome = Outcome.inABatch(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
         var plan = outcome.report().estimate().text();
-        assertTrue(plan.contains("its plan over the survivors raised an error"), plan);
-        assertEquals(inOneCell, plan.contains("with a further estimate"), plan);
+        assertEquals(2000, outcome.report().estimate().scans().get(1).rows(), plan);
+        assertEquals(1, outcome.report().estimate().blocks().size(), plan);
         assertTrue(outcome.accuracy() <= 1.1, outcome.report().shuffledRows() + " rows after " + plan);
     }
 

@@ -55,15 +55,7 @@ class ReducedJoinTest {
     @ValueSource(
             strings = {
                 "SELECT a.day, count(DISTINCT b.id), max(c.payee) $ GROUP BY 1",
-                "SELECT a.id, rank() OVER (PARTITION BY b.day ORDER BY c.id) $",
-                "SELECT a.id $ WHERE EXISTS (SELECT 1 FROM flags f WHERE f.account = a.src AND f.flag > a.day)",
-                "SELECT a.id $ WHERE b.dst IN (SELECT account FROM flags)",
-                "SELECT a.id $ WHERE NOT EXISTS (SELECT 1 FROM flags f WHERE f.account = a.src AND f.flag > 100)",
-                "SELECT a.id $ WHERE NOT EXISTS (SELECT 1 FROM flags f WHERE f.account = a.src AND f.flag > b.id + c.day)",
-                "SELECT a.id, f.flag $ LEFT JOIN flags f ON f.account = a.src AND f.flag % 3 > 0",
-                "SELECT a.id $ LEFT JOIN flags f ON f.account = b.src WHERE f.flag IS NULL",
-                "SELECT a.id $ WHERE c.day = 1 OR EXISTS (SELECT 1 FROM flags f WHERE f.account = a.src)",
-                "SELECT a.id, f.flag $ LEFT JOIN flags f ON f.account = a.src ANTI JOIN hops h ON h.src = c.src AND h.day = 3"
+                "SELECT a.id, rank() OVER (PARTITION BY b.day ORDER BY c.id) $"
             })
     void fewSurvivorsAreJoinedByOneTaskWithTheRestOfTheQuery(String query) throws Exception {
         var sql = query.replace("$", Hops.RING);
@@ -75,6 +67,22 @@ class ReducedJoinTest {
                 () -> again.queryExecution().executedPlan().toString());
         var plan = again.queryExecution().executedPlan().toString();
         assertFalse(plan.replaceAll("(?s)== Initial Plan.*", "").contains("Exchange"), plan);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a.id $ WHERE EXISTS (SELECT 1 FROM flags f WHERE f.account = a.src AND f.flag > a.day)",
+                "SELECT a.id $ WHERE b.dst IN (SELECT account FROM flags)",
+                "SELECT a.id $ WHERE NOT EXISTS (SELECT 1 FROM flags f WHERE f.account = a.src AND f.flag > 100)",
+                "SELECT a.id $ WHERE NOT EXISTS (SELECT 1 FROM flags f WHERE f.account = a.src AND f.flag > b.id + c.day)",
+                "SELECT a.id, f.flag $ LEFT JOIN flags f ON f.account = a.src AND f.flag % 3 > 0",
+                "SELECT a.id $ LEFT JOIN flags f ON f.account = b.src WHERE f.flag IS NULL",
+                "SELECT a.id $ WHERE c.day = 1 OR EXISTS (SELECT 1 FROM flags f WHERE f.account = a.src)",
+                "SELECT a.id, f.flag $ LEFT JOIN flags f ON f.account = a.src ANTI JOIN hops h ON h.src = c.src AND h.day = 3"
+            })
+    void sparksOwnJoinsReadTheSurvivorsAroundASingleCell(String query) {
+        assertEquals(1, reduced(query.replace("$", Hops.RING)).singleCells());
     }
 
     /** One null on the right leaves no row, although it has the key of no survivor. */

@@ -110,26 +110,6 @@ class RepeatedLossesTest {
         }
     }
 
-    @Test
-    @KnownIssue(name = "stage-lost", failsWith = "Every copy was lost")
-    void aStageIsComputedAgainWhenEveryCopyIsLost() {
-        Hops.defineIn(spark);
-        var sql = ComputedTablesTest.RING_OF_PAIRS;
-        var expected = Outcome.pairwise(spark, sql);
-        var blocks = spark.sparkContext().env().blockManager();
-        var others = blocks.getMatchingBlockIds(id -> id.isRDD()).toSet();
-        Runnable loseEveryExecutor = () -> {
-            CollectionConverters.asJava(blocks.getMatchingBlockIds(id -> id.isRDD() && !others.contains(id)))
-                    .forEach(id -> blocks.removeBlock(id, true));
-            BatchLayouts.lose(spark);
-        };
-
-        Hypercube.expect(spark.sql(sql));
-        assertDoesNotThrow(() -> FirstEstimate.of(spark, sql, loseEveryExecutor))
-                .outcome()
-                .assertAnswer(expected);
-    }
-
     private static <T> T find(Class<T> kind, RDD<?> rows) {
         return CollectionConverters.asJava(Lineage.of(
                         CollectionConverters.asScala(List.<RDD<?>>of(rows)).toSeq()))

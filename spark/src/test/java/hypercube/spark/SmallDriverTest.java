@@ -93,7 +93,6 @@ class SmallDriverTest {
 
     /** 1,500 payments into one account and 1,500 out of it make over two million paths. */
     @Test
-    @KnownIssue(name = "night-hash-join-out-of-memory", failsWith = "not enough memory to build hash map")
     void aSingleTasksHashJoinKeepsWithinMemory() {
         Snapshots.define(spark, "t", """
             SELECT 1 + id AS src, 0L AS dst, id % 1000 AS amount FROM range(1500)

@@ -2,6 +2,7 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryEstimate;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,10 +39,14 @@ class WitnessRulesTest {
         hold("pay", payments);
         hold("cash", payments);
         hold("account", "SELECT id AS number, id % 2 AS flag FROM range(100)");
+        hold("edge", """
+                SELECT *, timestamp_seconds(at) AS day, if(at = 399, 9223372036854775807, 1) AS huge,
+                       timestamp_micros(if(at = 399, 9223372036854775807, 1)) AS last_day FROM pay""");
         hold("seed", "SELECT 100L AS at, 7L AS dst");
         hold("rare", """
                 SELECT id AS at, if(id < 5, NULL, id) AS src, id % 5 + 3 AS dst, -0.0D AS zero,
                        collate(if(id < 5, 'a', string(id)), 'UTF8_LCASE') AS name FROM range(100)""");
+        Hypercube.expect(spark.sql("SELECT * FROM seed s JOIN edge e ON e.src = s.dst"));
         Hypercube.expect(spark.sql("SELECT * FROM seed s JOIN rare r ON r.src = s.dst"));
         Hypercube.expect(spark.sql("""
                 SELECT * FROM seed s JOIN pay p ON p.src = s.dst JOIN cash c ON c.src = p.dst AND c.at > p.at
@@ -75,7 +81,7 @@ class WitnessRulesTest {
 
     /** Our own drivers keep Spark from telling how a union is partitioned. */
     @Test
-    void aUnionOfFewSurvivorsNeedsNoExchange() {
+    void aUnionOfFewSurvivorsNeedsNoShuffle() {
         var sql = """
                 SELECT src, count(*) FROM (SELECT src FROM pay UNION ALL SELECT src FROM cash)
                 WHERE src IN (SELECT dst FROM seed) GROUP BY src""";
@@ -87,7 +93,7 @@ class WitnessRulesTest {
             spark.conf().unset("spark.sql.unionOutputPartitioning");
         }
         var plan = query.queryExecution().executedPlan().toString();
-        assertTrue(plan.contains("Coalesce") && !plan.contains("Exchange"), plan);
+        assertTrue(plan.contains("Coalesce") && !plan.contains("ShuffleQueryStage"), plan);
     }
 
     @Test
@@ -175,9 +181,50 @@ class WitnessRulesTest {
                             SELECT src, dst, at FROM pay UNION ALL SELECT dst, src, at FROM cash WHERE turn = 0))
                     WHERE receipts > 0) h
                 JOIN seed s ON h.src = s.dst AND h.at > s.at""";
-        var outcome = Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql));
-        String text = outcome.report().estimate().text();
-        assertTrue(text.contains("its plan over the survivors raised an error"), text);
+        assertEquals(400, scans(sql).get(0).rows());
+    }
+
+    /**
+     * A group is cut only if no step that a wrong value could reach may fail. The last account's payments are at times that
+     * leave no room for a sum or for another day.
+     *
+     * @param left the rows of the hop's first scan
+     */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT src, at, count(*) + 1, sum(turn) * 2, max(turn) % 3 FROM pay GROUP BY src, at            | 1
+            SELECT src, at, 10 DIV count(*) FROM pay GROUP BY src, at                                       | 400
+            SELECT src, at, max(turn) % 3 FROM pay GROUP BY src, at HAVING 10 DIV (src + 1) >= count(*)     | 400
+            SELECT src, at, sum(turn) * 10000000000000000 FROM pay GROUP BY src, at                         | 400
+            SELECT src, at, max(day) + INTERVAL 1 DAY FROM edge GROUP BY src, at                            | 1
+            SELECT src, at, max(last_day) + INTERVAL 1 DAY FROM edge GROUP BY src, at HAVING min(src) < 99  | 400
+            SELECT src, at, sum(huge) FROM edge GROUP BY src, at                                            | 400
+            SELECT src, at, 10 DIV sum(turn) OVER (PARTITION BY src) FROM pay                               | 400
+            SELECT src, at, 10 DIV (turn + 1) FROM (SELECT DISTINCT * FROM pay)                             | 1
+            """)
+    void aGroupWhoseWrongValueCouldRaiseAnErrorStaysWhole(String hop, long left) {
+        var sql = FROM_THE_SEED.formatted(hop) + " JOIN pay next ON next.src = s.dst";
+        assertEquals(left, scans(sql).get(1).rows());
+    }
+
+    /** Only right rows leave the join, so what is computed from them may fail as it likes. */
+    @Test
+    void anErrorAboveTheLastConditionStopsNoReduction() {
+        var sql = FROM_THE_SEED.formatted("SELECT src, at, count(*) AS n FROM pay GROUP BY src, at");
+        assertEquals(1, scans(sql.replace("h.*", "10 DIV h.n")).get(1).rows());
+    }
+
+    @Test
+    void aQueryWhoseEstimateIsRefusedMovesNothingAndIsNotAskedAgain() {
+        var sql = FROM_THE_SEED.formatted("SELECT src, at, count(*) OVER (PARTITION BY src) FROM pay");
+        var told = new AtomicInteger();
+        try (var watch = Hypercube.watch(spark, estimate -> {
+            if (told.getAndIncrement() == 0) throw new IllegalStateException("refused");
+        })) {
+            assertThrows(Exception.class, () -> spark.sql(sql).collect());
+            assertEquals(1, told.get());
+            assertEquals(0, watch.report().shuffledRows() + watch.report().otherRows());
+        }
     }
 
     @Test

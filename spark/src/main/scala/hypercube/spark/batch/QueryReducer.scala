@@ -10,9 +10,9 @@ import scala.util.control.NonFatal
 
 import hypercube.core.reduce._
 import hypercube.spark.codegen.SessionSettings
-import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeConf, QueryListener, ReductionProgress}
+import hypercube.spark.driver.{DriverRuntime, HypercubeConf, QueryListener, ReductionProgress}
 import hypercube.spark.recognise.RepeatedChoices
-import hypercube.spark.recognise.scans.{OpenBlock, OpenedPlan, ScanGraph}
+import hypercube.spark.recognise.scans.{OpenBlock, OpenedPlan, PossibleErrors, ScanGraph}
 import hypercube.spark.scope.{PlanningLimit, QueryScope}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
@@ -24,15 +24,12 @@ import org.apache.spark.sql.hypercube.PlanInternals
  *
  * Nothing depends on it. If there is no layout, if the layout is lost too often, or if a filter raises an error, the
  * query reads its tables itself. So does one that has [[RepeatedChoices]].
- *
- * @param isWanted says whether so many survivors are of any use
  */
 private[spark] final class QueryReducer(
     session: SparkSession,
     scope: QueryScope,
     conf: HypercubeConf,
-    listener: QueryListener,
-    isWanted: ReductionResult => Boolean = _ => true) {
+    listener: QueryListener) {
   private val runtime = DriverRuntime.of(session.sparkContext)
   private val cache = LayoutCache.of(session.sparkContext)
   private val batch = cache.batchOf(session)
@@ -42,7 +39,7 @@ private[spark] final class QueryReducer(
 
   def reduce(optimised: LogicalPlan): Option[ReducedPlan] = {
     val opened = OpenedPlan.of(session, optimised)
-    val graph = ScanGraph.of(opened)
+    val graph = ScanGraph.hopedFor(opened)
     Option.unless(graph.isEmpty || RepeatedChoices.existIn(optimised))(listener.follow(progress)).flatMap { _ =>
       val outcome = reduce(opened, graph)
       outcome.left.foreach(_.foreach(progress.declined))
@@ -55,8 +52,7 @@ private[spark] final class QueryReducer(
     for {
       layout <- layoutFor(opened).filterOrElse(mayHelp(graph, _), None)
       folded = new ScalarSubqueries(session, scope).foldedInto(opened)
-      known = if (folded eq opened) graph else ScanGraph.of(folded)
-      reduced <- Using.resource(layout.use(hasPriority))(_ => reduce(folded, known, layout, QueryReducer.Tries))
+      reduced <- Using.resource(layout.use(hasPriority))(_ => reduce(folded, layout, QueryReducer.Tries))
     } yield reduced
   } catch {
     case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
@@ -90,7 +86,6 @@ private[spark] final class QueryReducer(
 
   @tailrec private def reduce(
       opened: LogicalPlan,
-      graph: ScanGraph,
       layout: ClusterLayout,
       tries: Int): Either[Option[String], ReducedPlan] = {
     val outcome =
@@ -100,20 +95,28 @@ private[spark] final class QueryReducer(
         progress.end()
         Some(for {
           built <- generation.toRight(None)
+          errors = possibleErrors(layout.definition, built)
+          graph = ScanGraph.of(opened, errors)
           tables = QueryTables.of(opened, graph, layout, built, scope, listener)
           planner = new ReductionPlanner(graph, layout, tables.definition, settings)
           _ <- Either.cond(planner.isOfUse, (), tables.notes.lastOption)
-          reduced <- reduceOn(opened, planner, tables, layout, built, isRepeat = tries < QueryReducer.Tries)
+          reduced <- reduceOn(opened, planner, errors, tables, layout, built, isRepeat = tries < QueryReducer.Tries)
         } yield reduced)
       } catch {
         case lost: ExecutionException if Reduction.isLoss(lost.getCause) && tries > 1 && layout.isWorthAwaiting => None
       }
-    if (outcome.isDefined) outcome.get else reduce(opened, graph, layout, tries - 1)
+    if (outcome.isDefined) outcome.get else reduce(opened, layout, tries - 1)
   }
+
+  private def possibleErrors(definition: LayoutDefinition, generation: LayoutGeneration) =
+    new PossibleErrors((table, ordinal) =>
+      for (index <- definition.indexOf(table); column <- definition.tables(index).copies.columnOf(ordinal))
+        yield generation.tables(index).extremes.get(column))
 
   private def reduceOn(
       opened: LogicalPlan,
       planner: ReductionPlanner,
+      errors: PossibleErrors,
       tables: QueryTables,
       layout: ClusterLayout,
       generation: LayoutGeneration,
@@ -141,19 +144,14 @@ private[spark] final class QueryReducer(
     val survivors = new Survivors(runtime, planner, reduction, run, stringBytes)
     scope.hold(survivors.lease)
     val cellBytes = if (TaskPages.suffice(opened, runtime)) singleCellBytes else -1
-    val placement = new SurvivorPlacement(planner, run.result, stringBytes, cellBytes)
+    val placement = new SurvivorPlacement(planner, run.result, stringBytes, errors, cellBytes)
     // A grid that reads the tables can fold their uses together, and loses nothing with the layout.
     val mayFold = opened.exists(PartialFunction.cond(_) { case open: OpenBlock => open.cube.block.sharesSources })
-    if (!isWanted(run.result)) {
-      reduction.release()
-      Left(None)
-    } else if (!mayFold || placement.gathersAll || covering.isDefined || conf.features.eager ||
+    if (!mayFold || placement.gathersAll || covering.isDefined || conf.features.eager ||
       run.result.rows < QueryReducer.WorthReadingSurvivors * run.result.filteredRows) {
-      val broadcasts = BroadcastExecution.planner(runtime, conf, session.sessionState.conf)
-      val reduced = ReducedPlan.of(opened, planner.graph.cutsGroups, survivors, placement, broadcasts)
+      val reduced = ReducedPlan.of(opened, survivors, placement)
       val notes = lost.toSeq ++ built ++ tables.notes ++ covering.map(QueryReducer.describe(_, run.ofCover)) ++
-        Seq(s"Semi-joins over the layout ${QueryReducer.describe(run.result)}.") ++
-        Option.when(reduced.mayRaiseFalsely)(QueryReducer.MayRunAgain)
+        Seq(s"Semi-joins over the layout ${QueryReducer.describe(run.result)}.")
       progress.left(new ScanRemarks(planner.graph, planner.atoms, plan).of(run.result))
       progress.reduced(run.result.filterBytes, run.result.passes, (System.nanoTime - start) / 1000000, notes)
       Right(reduced)
@@ -228,9 +226,6 @@ private[spark] object QueryReducer {
   private val MaskedFraction = 5e-3
   private val WorthReadingSurvivors = 0.7
 
-  private val MayRunAgain =
-    "After an error in these rows, the query would run as it was written, with a further estimate."
-
   /** One thread joins this much in about a second. */
   private val SingleCellBytes = 300L << 20
 
@@ -242,7 +237,8 @@ private[spark] object QueryReducer {
   private[batch] def graphsOf(session: SparkSession, optimised: LogicalPlan): Seq[ScanGraph] =
     (optimised +: optimised.subqueriesAll).map(OpenedPlan.of(session, _)).flatMap { opened =>
       val computed = OpenedPlan.scansOf(opened).flatMap(_.computed).distinct
-      Seq(ScanGraph.of(opened)).filterNot(_.isEmpty) ++ computed.flatMap(input => graphsOf(session, input.optimised))
+      Seq(ScanGraph.hopedFor(opened)).filterNot(_.isEmpty) ++ computed.flatMap(input =>
+        graphsOf(session, input.optimised))
     }
 
   def isInBatch(session: SparkSession): Boolean = LayoutCache.of(session.sparkContext).batchOf(session).isDefined

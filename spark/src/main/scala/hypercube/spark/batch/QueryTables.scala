@@ -26,7 +26,7 @@ private final case class QueryTables(
 
 private object QueryTables {
 
-  /** Each stage of a query has a reduction of its own, and several may read the same rows. */
+  /** Each subquery has a reduction of its own, and several may read the same rows. */
   private val laidOut = mutable.WeakHashMap.empty[SharedSubplan, List[TemporaryTable]]
 
   /**

@@ -31,15 +31,11 @@ private[spark] sealed abstract class ReducedJoin(written: MultiJoin, sources: Se
       listener: QueryListener): () => RDD[InternalRow]
 }
 
-/**
- * @param direct by source, those that are nothing but a scan
- * @param cutsGroups whether its inputs may have parts of groups, whose errors are not the query's
- */
+/** @param direct by source, those that are nothing but a scan */
 private[spark] final class GridBlock private[batch] (
     written: MultiJoin,
     inputs: Seq[JoinSource],
-    direct: Map[Int, ReducedInput],
-    val cutsGroups: Boolean)
+    direct: Map[Int, ReducedInput])
     extends ReducedJoin(written, inputs) {
   override def dryRun(session: SparkSession, scope: QueryScope, conf: HypercubeConf): JoinEstimate =
     new MultiwayJoinExecution(session, scope, this, conf, new JoinProgress(round), direct).dryRun()

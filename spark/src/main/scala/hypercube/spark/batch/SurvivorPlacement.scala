@@ -1,8 +1,10 @@
 package hypercube.spark.batch
 
 import hypercube.core.reduce.ReductionResult
-import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock, OpenedPlan}
-import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LocalRelation, LogicalPlan}
+import hypercube.spark.recognise.{FlattenedJoins, TableRead}
+import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock, OpenedPlan, PossibleErrors}
+import org.apache.spark.sql.catalyst.expressions.{Equality, Expression}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LeafNode, LocalRelation, LogicalPlan}
 
 /**
  * Decides where a query's survivors are joined. If they are few, one task gathers them, each block is a single cell, and
@@ -15,6 +17,7 @@ private final class SurvivorPlacement(
     planner: ReductionPlanner,
     result: ReductionResult,
     stringBytes: Map[Int, Long],
+    errors: PossibleErrors,
     cellBytes: Long) {
   import SurvivorPlacement._
 
@@ -50,6 +53,26 @@ private final class SurvivorPlacement(
     block.children.forall { input =>
       rowsOf(input) <= SmallTableRows || OpenedPlan.scansOf(input).exists(scan => tied(scan.number))
     }
+  } && !mayFailEarly(block)
+
+  /**
+   * A block evaluates each input's keys and filters on all of that input's rows, where Spark's joins might have removed
+   * the row first. A grid meets such an error before its rows move, and can leave the join to Spark, but a single cell
+   * cannot. A filter that the reduction has tested has raised no error.
+   */
+  private def mayFailEarly(block: OpenBlock): Boolean = {
+    val inputs = block.inputs
+    def readsOneInput(value: Expression) = inputs.exists(input => value.references subsetOf input.outputSet)
+    def wasTested(filter: Expression) = FlattenedJoins.isPlain(filter) && TableRead.isQuick(filter)
+    val early = block.joins.conditions.filter {
+      case Equality(left, right) => readsOneInput(left) && readsOneInput(right)
+      case other => readsOneInput(other)
+    }
+    errors.existIn(early, inputs) || inputs.exists(_.exists {
+      case Filter(condition, scan: NumberedScan) if atomOf.contains(scan.number) =>
+        errors.existIn(FlattenedJoins.conjuncts(condition).filterNot(wasTested), Seq(scan))
+      case step => errors.existAt(step)
+    })
   }
 
   private def fitsOneTask(plan: LogicalPlan): Boolean = plan match {

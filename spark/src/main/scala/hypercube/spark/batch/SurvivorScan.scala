@@ -6,15 +6,12 @@ import hypercube.spark.recognise.{CountedScan, CubeJoin}
 import org.apache.spark.{InterruptibleIterator, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.expressions.{Attribute, Expression}
-import org.apache.spark.sql.catalyst.optimizer.BuildRight
-import org.apache.spark.sql.catalyst.plans.JoinType
+import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.statsEstimation.EstimationUtils
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Statistics}
-import org.apache.spark.sql.catalyst.plans.physical.{AllTuples, Distribution, Partitioning, SinglePartition}
+import org.apache.spark.sql.catalyst.plans.physical.{Partitioning, SinglePartition}
 import org.apache.spark.sql.execution.adaptive.LogicalQueryStage
-import org.apache.spark.sql.execution.joins.ShuffledHashJoinExec
-import org.apache.spark.sql.execution.{BinaryExecNode, InputRDDCodegen, LeafExecNode, SparkPlan}
+import org.apache.spark.sql.execution.{InputRDDCodegen, LeafExecNode}
 
 /** Stands for a scan of a table, and gives only the rows that a reduction has kept. */
 final case class SurvivorScan(
@@ -22,7 +19,6 @@ final case class SurvivorScan(
     rows: RDD[ColumnarRows],
     count: Long,
     stringBytes: Long,
-    tableName: String,
     partitioning: Partitioning)
     extends CountedScan {
   def isOneTask: Boolean = partitioning == SinglePartition
@@ -62,31 +58,4 @@ final case class SurvivorScanExec(
   /** Spark's operators leave it to their scans to notice that the task has been killed. */
   private def interruptible(scan: RDD[InternalRow]): RDD[InternalRow] =
     scan.mapPartitions(new InterruptibleIterator(TaskContext.get(), _))
-}
-
-/**
- * Spark's hash join over two inputs that each have one partition. Spark would shuffle them first, since it cannot tell
- * how small they are. The condition must be deterministic, since that join does not initialise it outside generated code.
- */
-final case class SingleTaskJoinExec(
-    leftKeys: Seq[Expression],
-    rightKeys: Seq[Expression],
-    joinType: JoinType,
-    condition: Option[Expression],
-    left: SparkPlan,
-    right: SparkPlan)
-    extends BinaryExecNode {
-  @transient private lazy val join =
-    ShuffledHashJoinExec(leftKeys, rightKeys, joinType, BuildRight, condition, left, right)
-
-  override def output: Seq[Attribute] = join.output
-
-  override def requiredChildDistribution: Seq[Distribution] = Seq(AllTuples, AllTuples)
-
-  override def outputPartitioning: Partitioning = SinglePartition
-
-  override protected def doExecute(): RDD[InternalRow] = join.execute()
-
-  override protected def withNewChildrenInternal(newLeft: SparkPlan, newRight: SparkPlan): SparkPlan =
-    copy(left = newLeft, right = newRight)
 }

@@ -37,8 +37,6 @@ private[spark] final class Survivors private[batch] (
   lease.onRelease(service.release())
   runtime.open(handler, service)
 
-  def rows: Long = run.result.rows
-
   /** Keeps them for as long as the query runs, and counts for it what tasks fetch outside any estimate. */
   def useFor(scope: QueryScope, listener: QueryListener): Unit = {
     scope.hold(lease)
@@ -98,7 +96,7 @@ private[spark] final class Survivors private[batch] (
   }
 
   private def scanOf(scan: NumberedScan, atom: Int, rows: RDD[ColumnarRows], partitioning: Partitioning) =
-    SurvivorScan(scan.output, rows, counts(atom).rows, stringBytes(atom), scan.table.name, partitioning)
+    SurvivorScan(scan.output, rows, counts(atom).rows, stringBytes(atom), partitioning)
 
   private def rdd(atom: Int, reading: SurvivorReading, groups: Seq[ShardGroup]): RDD[ColumnarRows] = {
     val located = groups.map { group =>

@@ -17,7 +17,7 @@ private[spark] final class KeepShardsInPlace(appliesTo: SparkPlan => Boolean) ex
       val common = branches.map(branch => keysAmong(branch, branch.output)).reduce(_.intersect(_))
       common.headOption.fold[SparkPlan](union)(ShardUnionExec(branches, _))
     case expand @ ExpandExec(_, _, child)
-        if child.outputPartitioning == SinglePartition && appliesTo(child) && isSettled(child) =>
+        if isSettled(child) && child.outputPartitioning == SinglePartition && appliesTo(child) =>
       KnownPartitioningExec(expand, None)
     case expand @ ExpandExec(projections, _, child) if isSettled(child) =>
       val common = projections.map(keysAmong(child, _)).reduce(_.intersect(_))
@@ -27,12 +27,15 @@ private[spark] final class KeepShardsInPlace(appliesTo: SparkPlan => Boolean) ex
   private def keysAmong(plan: SparkPlan, values: Seq[Expression]): Seq[ShardPartitioning.Places] =
     ShardPartitioning.in(plan.outputPartitioning).flatMap(_.among(values))
 
-  /** Whether the rows will come as the plan now says: no shuffle will be put between them and their scans. */
+  /**
+   * Whether the rows will come as the plan now says: no shuffle will be put between them and their scans. Until then, a join
+   * may throw if it is asked for its partitioning.
+   */
   private def isSettled(plan: SparkPlan): Boolean = {
     val required = plan.requiredChildDistribution
     required.count(_.isInstanceOf[ClusteredDistribution]) <= 1 && plan.children.zip(required).forall {
       case (_, _: BroadcastDistribution) => true
-      case (child, wanted) => child.outputPartitioning.satisfies(wanted) && isSettled(child)
+      case (child, wanted) => isSettled(child) && child.outputPartitioning.satisfies(wanted)
     }
   }
 }

@@ -178,8 +178,5 @@ private[spark] object BroadcastPlanner {
     case _ => false
   }
 
-  private def name(input: LogicalPlan): String = input.collectLeaves().head match {
-    case counted: CountedScan => counted.tableName
-    case leaf => JoinInput.of(leaf).tableName
-  }
+  private def name(input: LogicalPlan): String = JoinInput.of(input.collectLeaves().head).tableName
 }

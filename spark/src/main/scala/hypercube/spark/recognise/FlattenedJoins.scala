@@ -100,8 +100,14 @@ object FlattenedJoins extends PredicateHelper {
    * Has each side of an inner join compute those of its keys that a cell cannot, as with a subquery or a Python UDF.
    * Tested after the round, such an equality would leave the join a Cartesian product.
    */
-  def withKeysComputedBelow(plan: LogicalPlan): LogicalPlan = plan.transformUp {
-    case join @ Join(left, right, _, Some(condition), _) if startAt(join) && !isPlain(condition) =>
+  def withKeysComputedBelow(plan: LogicalPlan): LogicalPlan = withKeysComputedBelow(plan, startAt)
+
+  /** The same for any join with a random key, which Spark can compute in a broadcast join and not in a shuffle. */
+  def withRandomKeysComputedBelow(plan: LogicalPlan): LogicalPlan =
+    withKeysComputedBelow(plan, !_.condition.forall(_.deterministic))
+
+  private def withKeysComputedBelow(plan: LogicalPlan, appliesTo: Join => Boolean): LogicalPlan = plan.transformUp {
+    case join @ Join(left, right, _, Some(condition), _) if appliesTo(join) && !isPlain(condition) =>
       def side(value: Expression) = sideOf(join, value)
       val keys = conjuncts(condition).flatMap {
         case Equality(x, y) if Set(side(x), side(y)) == Set(0, 1) =>
@@ -150,7 +156,7 @@ object FlattenedJoins extends PredicateHelper {
   }
 
   /** Whether any executor can evaluate it on a row alone, any number of times. */
-  private[recognise] def isPlain(expression: Expression): Boolean =
+  def isPlain(expression: Expression): Boolean =
     expression.deterministic && !expression.exists {
       case _: Attribute | _: Alias => false
       case _: PlanExpression[_] | _: Unevaluable => true

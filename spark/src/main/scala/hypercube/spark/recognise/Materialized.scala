@@ -12,7 +12,6 @@ import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.QueryPlan
 import org.apache.spark.sql.catalyst.plans.logical.{LeafNode, LogicalPlan, Statistics}
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.hypercube.{PlanInternals, ReplicatedRdd}
 
 /** A part of a query that is computed once, by the first of its readers to run, and stored for them all. */
@@ -24,9 +23,6 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan) {
   val id: String = UUID.randomUUID.toString
 
   def optimised: LogicalPlan = execution.optimizedPlan
-
-  /** Planning reduces it, if there is a layout. */
-  def planned: SparkPlan = execution.sparkPlan
 
   /** Exact once it has been stored. */
   def statistics: Statistics =

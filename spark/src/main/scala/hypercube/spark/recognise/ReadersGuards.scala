@@ -140,7 +140,7 @@ private[spark] object ReadersGuards {
     case _ => FlattenedJoins.mayRaise(expression) && !isHarmless(expression) || expression.children.exists(canFail)
   }
 
-  private def isHarmless(operator: Expression): Boolean = operator match {
+  private[recognise] def isHarmless(operator: Expression): Boolean = operator match {
     case _: If | _: CaseWhen | _: InSubquery | _: OuterReference | _: CreateNamedStruct | _: GetStructField => true
     case _: With | _: CommonExpressionDef | _: CommonExpressionRef | _: SortOrder | _: AggregateExpression => true
     case _: WindowExpression | _: WindowSpecDefinition | _: WindowFrame | _: WindowFunction => true

@@ -8,7 +8,6 @@ import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
 /** A scan whose rows have been filtered and counted already. */
 trait CountedScan extends LeafNode {
   def count: Long
-  def tableName: String
 }
 
 /** Bounds the rows of a plan by those of the scans below it. */

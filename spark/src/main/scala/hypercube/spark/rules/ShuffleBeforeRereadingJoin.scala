@@ -1,5 +1,6 @@
 package hypercube.spark.rules
 
+import hypercube.spark.batch.SurvivorScanExec
 import org.apache.spark.sql.catalyst.expressions.{Literal, RowOrdering}
 import org.apache.spark.sql.catalyst.plans.physical.{HashPartitioning, RangePartitioning, SinglePartition}
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -9,7 +10,8 @@ import org.apache.spark.sql.execution.joins.{BroadcastNestedLoopJoinExec, Cartes
 
 /**
  * Spark reads an input twice to sort it, many times in a nested loop, and one partition after another to take its first
- * rows. Each would have the cells fetch their tiles again, so a join's output passes through a shuffle first.
+ * rows. Each would have the cells fetch their tiles again, so a join's output passes through a shuffle first. So do
+ * the survivors that one task gathers.
  *
  * The rule works on the physical plan, which alone shows how each operator reads. It shuffles only rows whose order
  * means nothing, or that lie in one partition and so keep their order.
@@ -36,11 +38,16 @@ private[spark] object ShuffleBeforeRereadingJoin extends Rule[SparkPlan] {
 
   private def isCubeOutput(plan: SparkPlan): Boolean = plan match {
     case _: ProjectExec | _: FilterExec | _: LocalLimitExec => isCubeOutput(plan.children.head)
+    case _ => fetchesRows(plan)
+  }
+
+  private def fetchesRows(plan: SparkPlan): Boolean = plan match {
+    case scan: SurvivorScanExec => scan.outputPartitioning == SinglePartition
     case _ => plan.isInstanceOf[BlockExec]
   }
 
   private def streamsFromCube(plan: SparkPlan): Boolean = plan match {
-    case _: BlockExec => true
+    case _ if fetchesRows(plan) => true
     case _: Exchange => false
     case _ => plan.children.exists(streamsFromCube)
   }

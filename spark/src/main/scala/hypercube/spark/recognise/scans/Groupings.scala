@@ -29,9 +29,6 @@ final case class Groupings(lowest: Int, keys: Seq[Seq[(Int, DataType)]]) {
 /** Nothing but speed depends on what is found here, since a scan says truly how its rows lie. */
 object Groupings {
 
-  /** A block's input may stay where it is if its table has so many times the rows of the others'. */
-  private val StayingRatio = 4
-
   /** By scan, for those that have any. */
   def of(opened: LogicalPlan): Map[Int, Groupings] = {
     val found = mutable.Map.empty[Int, Groupings]
@@ -59,19 +56,12 @@ object Groupings {
         case top: WindowGroupLimit => group(top.partitionSpec, above)
         case _: Filter | _: Generate | Join(_, _, LeftOuter | LeftExistence(_), _, _) =>
           passOnly(plan.children.headOption)
-        case block: OpenBlock =>
-          for ((input, atom) <- block.inputs.zipWithIndex) {
-            val others = block.children.patch(atom, Nil, 1).map(tableRows).sum
-            visit(input, lowest, if (tableRows(input) >= StayingRatio * others) above else Nil)
-          }
         case _ => passOnly(None)
       }
     }
     visit(opened, 0, Nil)
     found.toMap
   }
-
-  private def tableRows(plan: LogicalPlan): Long = OpenedPlan.scansOf(plan).map(_.table.rows).maxOption.getOrElse(0)
 
   private def definitions(columns: Seq[Expression]): Seq[(Attribute, Expression)] = columns.collect {
     case alias: Alias => alias.toAttribute -> alias.child

@@ -60,9 +60,10 @@ final class OpenedPlan private (session: SparkSession) {
       isJoined: Boolean,
       unread: AttributeSet = AttributeSet.empty): LogicalPlan = plan match {
     case cube: CubeJoin => openBlock(cube)
+    // Its survivors would have to move, which is worth it only where a join above may thin them.
     case joins: BroadcastJoins =>
       joins.onAGrid
-        .filter(_ => mayMove)
+        .filter(_ => mayMove && isJoined)
         .map(open(_, mayMove, isJoined))
         .filter(OpenedPlan.scansOf(_).nonEmpty)
         .getOrElse(joins)

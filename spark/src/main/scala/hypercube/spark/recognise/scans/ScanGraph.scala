@@ -11,22 +11,24 @@ import org.apache.spark.sql.types.DataType
  * thousands.
  *
  * @param joins each a set of hops whose variables are equal in every tuple
- * @param cutsGroups whether thinning the scans may leave an aggregate or a window with a part of a group
  */
 final case class ScanGraph(
     atoms: Seq[ScanAtom],
     joins: Seq[Seq[Hop]],
     lookups: Seq[HopLookup],
     bounds: Seq[AtomBound],
-    quorums: Seq[HopQuorum],
-    cutsGroups: Boolean) {
+    quorums: Seq[HopQuorum]) {
   def isEmpty: Boolean = joins.isEmpty && lookups.isEmpty && atoms.forall(_.groupings.isEmpty)
 }
 
 object ScanGraph {
 
   /** @param opened by [[OpenedPlan]] */
-  def of(opened: LogicalPlan): ScanGraph = new ScanGraphBuilder(new WitnessRules(opened), Groupings.of(opened)).result
+  def of(opened: LogicalPlan, errors: PossibleErrors): ScanGraph =
+    new ScanGraphBuilder(new WitnessRules(opened, errors), Groupings.of(opened)).result
+
+  /** The graph if the tables' values turn out to be small. A layout is designed by it, but no query is reduced by it. */
+  def hopedFor(opened: LogicalPlan): ScanGraph = of(opened, PossibleErrors.ofSmallValues)
 }
 
 /**

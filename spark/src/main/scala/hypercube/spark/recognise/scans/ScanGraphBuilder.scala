@@ -31,13 +31,7 @@ private final class ScanGraphBuilder(rules: WitnessRules, groupings: Map[Int, Gr
         rules.obstacles.get(table.scan.number).map(_.nodeName),
         groupings.get(table.scan.number).filter(_ => table.isRead))
     }
-    ScanGraph(
-      atoms,
-      joins.result(),
-      rules.lookups.toSeq.flatMap(lookup),
-      bounds.result(),
-      quorums.result(),
-      rules.cutsGroups)
+    ScanGraph(atoms, joins.result(), rules.lookups.toSeq.flatMap(lookup), bounds.result(), quorums.result())
   }
 
   private def witnessesOf(conjunction: Conjunction): Seq[Witness] = conjunction.witnesses.toSeq.flatMap {

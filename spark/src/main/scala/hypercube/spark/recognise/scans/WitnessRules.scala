@@ -16,8 +16,10 @@ import org.apache.spark.sql.catalyst.plans.logical._
  * leaves the answer as it is. An operator may then make wrong rows, from a group or a right side that has lost some of its
  * own. But the conjunction holds of wrong rows too, so if one reached the answer, all that it depends on would have been
  * needed, and it would be right.
+ *
+ * A wrong row must not raise an error either. So no group is cut if a step that its wrong values could reach may fail.
  */
-private final class WitnessRules(opened: LogicalPlan) {
+private final class WitnessRules(opened: LogicalPlan, errors: PossibleErrors) {
   import WitnessRules._
 
   /** One for the whole plan, and one for each part that the plan above it does not vouch for. */
@@ -29,19 +31,29 @@ private final class WitnessRules(opened: LogicalPlan) {
   /** By scan, the nearest operator above it that nothing passes. */
   val obstacles = mutable.Map.empty[Int, LogicalPlan]
 
-  /** Whether an aggregate or a window may see only a part of a group. Its wrong values may then raise an error. */
-  var cutsGroups = false
+  apart(opened, Set.empty, mayFail = false)
 
-  apart(opened, Set.empty)
-
-  private def apart(plan: LogicalPlan, tested: Set[ExprId]): (Conjunction, KnownColumns) = {
+  private def apart(plan: LogicalPlan, tested: Set[ExprId], mayFail: Boolean): (Conjunction, KnownColumns) = {
     val conjunction = new Conjunction
     conjunctions += conjunction
-    conjunction -> visit(plan, Reader(conjunction, tested, isRead = true))
+    conjunction -> visit(plan, Reader(conjunction, tested, isRead = true, mayFail))
   }
 
   /** Spark's copies of a plan have the same column ids, so nothing may be remembered of a column that has been dropped. */
-  private def visit(plan: LogicalPlan, reader: Reader): KnownColumns = byRule(plan, reader).only(idsIn(plan.output))
+  private def visit(plan: LogicalPlan, reader: Reader): KnownColumns =
+    byRule(plan, reader.copy(mayFail = mayFailFrom(plan, reader))).only(idsIn(plan.output))
+
+  /**
+   * Whether a wrong row of the step's inputs could raise an error, here or above. If nothing above tests the step's columns,
+   * all the rows that it gives are needed, and so are right. Wrong ones can then get no further than its own conditions.
+   */
+  private def mayFailFrom(step: LogicalPlan, reader: Reader): Boolean = step match {
+    case _ if !reader.isRead => false
+    case _ if idsIn(step.output).exists(id => reader.tested(id) || reader.floors.contains(id)) =>
+      reader.mayFail || errors.existAt(step)
+    case _: Filter | _: Join | _: OpenBlock => errors.existAt(step)
+    case _ => false
+  }
 
   private def byRule(plan: LogicalPlan, reader: Reader): KnownColumns = plan match {
     case _ if !plan.expressions.forall(_.deterministic) => opaque(plan, reader)
@@ -75,8 +87,8 @@ private final class WitnessRules(opened: LogicalPlan) {
     case union: Union => united(union, reader)
     case aggregate: Aggregate if aggregate.groupingExpressions.nonEmpty => grouped(aggregate, reader)
     case window: Window =>
-      partitioned(window.child, window.partitionSpec, IcebergRules.of(window, reader.floors), reader)
-    case top: WindowGroupLimit => partitioned(top.child, top.partitionSpec, Nil, reader)
+      partitioned(window, window.partitionSpec, IcebergRules.of(window, reader.floors), reader)
+    case top: WindowGroupLimit => partitioned(top, top.partitionSpec, Nil, reader)
 
     case _ => opaque(plan, reader)
   }
@@ -85,7 +97,7 @@ private final class WitnessRules(opened: LogicalPlan) {
   private def opaque(plan: LogicalPlan, reader: Reader): KnownColumns = {
     if (reader.isRead) {
       OpenedPlan.scansOf(plan).foreach(scan => obstacles(scan.number) = plan)
-      plan.children.foreach(apart(_, Set.empty))
+      plan.children.foreach(apart(_, Set.empty, mayFail = false))
     }
     KnownColumns(Map.empty)
   }
@@ -101,7 +113,7 @@ private final class WitnessRules(opened: LogicalPlan) {
     val left = visit(kept, reader)
     if (!reader.isRead) left
     else {
-      val (conjunction, right) = apart(optional, idsIn(on.toSeq))
+      val (conjunction, right) = apart(optional, idsIn(on.toSeq), reader.mayFail)
       conjunction.conditions ++= overSymbols(on.toSeq, right)
       val keys = on.toSeq.flatMap(conjuncts).flatMap {
         case EqualTo(x, y) => Seq(x -> y, y -> x).map { case (own, other) => (own, left.traced, other) }
@@ -119,7 +131,7 @@ private final class WitnessRules(opened: LogicalPlan) {
     val branches = union.children.map { child =>
       val tested = union.output.zip(child.output).collect { case (as, own) if reader.tested(as.exprId) => own.exprId }
       val conjunction = new Conjunction
-      val known = visit(child, Reader(conjunction, tested.toSet, reader.isRead))
+      val known = visit(child, Reader(conjunction, tested.toSet, reader.isRead, reader.mayFail))
       val values = symbols.zip(child.output).flatMap { case (symbol, own) =>
         known.values.get(own.exprId).map(symbol.exprId -> _)
       }
@@ -139,12 +151,14 @@ private final class WitnessRules(opened: LogicalPlan) {
       key
     })
     val passed = keys.filter(_.references.subsetOf(plain))
-    cutsGroups ||= aggregated.nonEmpty && passed.exists(key => reader.tested(key.exprId))
     val icebergs = IcebergRules.of(aggregate, reader.floors)
-    cutsGroups ||= icebergs.nonEmpty
-    val below = reader.below(passed).counting(icebergs, idsIn(aggregate.groupingExpressions))
-    val floors = below.floors ++ IcebergRules.floorsOfWindowsBelow(aggregate, reader.floors)
-    computed(passed, visit(aggregate.child, below.copy(floors = floors)))
+    val ofWindows = IcebergRules.floorsOfWindowsBelow(aggregate, reader.floors)
+    val isThinned = passed.exists(key => reader.tested(key.exprId)) || icebergs.nonEmpty || ofWindows.nonEmpty
+    if (reader.mayFail && aggregated.nonEmpty && isThinned) opaque(aggregate, reader)
+    else {
+      val below = reader.below(passed).counting(icebergs, idsIn(aggregate.groupingExpressions))
+      computed(passed, visit(aggregate.child, below.copy(floors = below.floors ++ ofWindows)))
+    }
   }
 
   /**
@@ -152,19 +166,20 @@ private final class WitnessRules(opened: LogicalPlan) {
    * more than the keys, a witness that is never read finds the rows that matter, and their partitions are looked up.
    */
   private def partitioned(
-      input: LogicalPlan,
+      window: UnaryNode,
       by: Seq[Expression],
       icebergs: Seq[Iceberg],
       reader: Reader): KnownColumns = {
+    val input = window.child
     val keys = by.collect { case UniformKey(key) => key.exprId }
     val tested = reader.tested.intersect(idsIn(input.output))
-    cutsGroups ||= reader.isRead && tested.nonEmpty
     if (!reader.isRead) visit(input, reader)
+    else if (reader.mayFail && (tested.nonEmpty || icebergs.nonEmpty)) opaque(window, reader)
     else if (tested.subsetOf(keys.toSet))
       visit(input, reader.counting(icebergs, keys.toSet)).vouchingOnlyFor(keys.toSet)
     else {
       val rows = visit(input, reader.copy(isRead = false))
-      val (conjunction, whole) = apart(input, keys.toSet)
+      val (conjunction, whole) = apart(input, keys.toSet, reader.mayFail)
       conjunction.icebergs ++= icebergs
       lookups += keys.flatMap(key => rows.values.get(key).zip(whole.values.get(key)))
       whole.vouchingOnlyFor(Set.empty) ++ rows
@@ -182,11 +197,13 @@ private object WitnessRules {
    *
    * @param tested the part's columns that the conjunction may have conditions on
    * @param isRead false if the part is visited only for its witnesses, and another time for the rows that its scans give
+   * @param mayFail whether a wrong row of the part could raise an error before it is dropped
    */
   private final case class Reader(
       conjunction: Conjunction,
       tested: Set[ExprId],
       isRead: Boolean,
+      mayFail: Boolean,
       floors: IcebergRules.Floors = Map.empty) {
     def testing(conditions: Seq[Expression]): Reader =
       copy(tested = tested ++ idsIn(conditions), floors = floors ++ IcebergRules.floorsIn(conditions))

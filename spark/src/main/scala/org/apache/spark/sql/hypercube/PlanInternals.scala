@@ -2,13 +2,12 @@ package org.apache.spark.sql.hypercube
 
 import hypercube.spark.recognise.OptimizerBarrier
 import org.apache.spark.rdd.{DeterministicLevel, RDD}
-import org.apache.spark.sql.catalyst.QueryPlanningTracker
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern.{LIMIT, OFFSET}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
-import org.apache.spark.sql.execution.{QueryExecution, SparkPlan, SQLExecution}
+import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
 import org.apache.spark.sql.types.ObjectType
 
 object PlanInternals {
@@ -31,13 +30,6 @@ object PlanInternals {
       override def optimizedPlan: LogicalPlan = plan
     }.executedPlan
   }
-
-  /** What the optimiser was given, if this is the optimised plan of the SQL execution that the thread works for. */
-  def beforeOptimising(session: SparkSession, optimised: LogicalPlan): Option[LogicalPlan] = for {
-    id <- Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
-    query <- Option(SQLExecution.getQueryExecution(id.toLong))
-    if query.tracker.phases.contains(QueryPlanningTracker.OPTIMIZATION) && query.optimizedPlan == optimised
-  } yield query.withCachedData
 
   /** The values under the names and ids of these columns. Spark refuses an alias that has the id of its own child. */
   def asColumns(values: Seq[Expression], columns: Seq[Attribute]): Seq[NamedExpression] = values.zip(columns).map {

@@ -1,0 +1,111 @@
+package hypercube.spark.recognise.scans
+
+import java.util.IdentityHashMap
+
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.layout.ColumnExtremes
+import hypercube.spark.codegen.WordTypes
+import hypercube.spark.recognise.{FlattenedJoins, ReadersGuards, TableSnapshot}
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Sum}
+import org.apache.spark.sql.catalyst.optimizer.NormalizeNaNAndZero
+import org.apache.spark.sql.catalyst.plans.LeftSingle
+import org.apache.spark.sql.catalyst.plans.logical._
+import org.apache.spark.sql.types.{DateType, Decimal, DecimalType}
+
+/**
+ * Tells which steps of an opened plan may raise an error on some row, whichever of the tables' rows it is made from.
+ * Whatever is not known to be harmless may.
+ *
+ * @param extremesOf a table's column, if they are known
+ */
+final class PossibleErrors(extremesOf: (TableSnapshot, Int) => Option[ColumnExtremes]) {
+  private val known = new IdentityHashMap[LogicalPlan, Magnitudes].asScala
+
+  /** In the step itself. Those of a block are in its conditions. */
+  def existAt(step: LogicalPlan): Boolean = step match {
+    case block: OpenBlock => existIn(block.joins.conditions, block.inputs)
+    case Join(_, _, LeftSingle, _, _) => true
+    case _ => existIn(step.expressions, step.children)
+  }
+
+  /** In expressions over the columns of these inputs. */
+  def existIn(expressions: Seq[Expression], inputs: Seq[LogicalPlan]): Boolean = {
+    lazy val magnitudes = ofAll(inputs)
+    expressions.exists(_.exists { operator =>
+      FlattenedJoins.mayRaise(operator) && !PossibleErrors.isHarmless(operator, magnitudes)
+    })
+  }
+
+  private def ofAll(plans: Seq[LogicalPlan]): Magnitudes =
+    plans.map(of).reduceOption(_ joined _).getOrElse(Magnitudes.Unknown)
+
+  private def of(plan: LogicalPlan): Magnitudes = known.getOrElse(
+    plan, {
+      val columns = plan.output.map(_.exprId).zip(ofOutput(plan))
+      known(plan) = Magnitudes(columns.groupMapReduce(_._1)(_._2)(_.max(_)), mostRows(plan))
+      known(plan)
+    }
+  )
+
+  /** For a block, its tuples. */
+  private def mostRows(plan: LogicalPlan): Double = plan match {
+    case scan: NumberedScan if scan.computed.isEmpty => scan.table.rows.toDouble
+    case block: OpenBlock => ofAll(block.inputs).rows
+    case union: Union => union.children.map(of(_).rows).sum
+    case Expand(projections, _, child) => projections.size * of(child).rows
+    case _: Project | _: Filter | _: Sort | _: Window | _: WindowGroupLimit | _: Join => ofAll(plan.children).rows
+    case aggregate: Aggregate => of(aggregate.child).rows + 1
+    case _ => Double.PositiveInfinity
+  }
+
+  private def ofOutput(plan: LogicalPlan): Seq[Double] = plan match {
+    case scan: NumberedScan =>
+      scan.output.map { column =>
+        extremesOf(scan.table, scan.table.ordinalOf(column).get)
+          .filter(_ => Magnitudes.isMeasured(column.dataType))
+          .map(words => if (words.least > words.greatest) 0 else words.greatest.toDouble.max(-words.least.toDouble))
+          .fold(Magnitudes.Unknown.of(column))(Magnitudes.ofWord(_, column.dataType))
+      }
+    // A block's totals are only ever added up, so they count as those of one tuple.
+    case block: OpenBlock =>
+      val tuple = block.block.output
+      block.cube.totals.fold[Seq[Expression]](tuple)(_.ofOne(tuple)).map(ofAll(block.inputs).of)
+    case union: Union => union.children.map(branch => branch.output.map(of(branch).of)).transpose.map(_.max)
+    case Expand(projections, _, child) => projections.map(_.map(of(child).of)).transpose.map(_.max)
+    case Project(columns, child) => columns.map(of(child).of)
+    case Aggregate(_, columns, child, _) => columns.map(of(child).of)
+    case window: Window => (window.child.output ++ window.windowExpressions).map(of(window.child).of)
+    case join: Join if join.duplicateResolved => join.output.map(ofAll(join.children).of)
+    case _: Filter | _: Sort | _: WindowGroupLimit => plan.output.map(ofAll(plan.children).of)
+    case _ => plan.output.map(Magnitudes.Unknown.of)
+  }
+}
+
+object PossibleErrors {
+
+  /** For designing a layout, before the tables' values are known. No answer may rely on it. */
+  def ofSmallValues: PossibleErrors = new PossibleErrors((_, _) => Some(new ColumnExtremes(0, 0, 0)))
+
+  /** Whether one operator raises no error, given that its operands do not. */
+  private def isHarmless(operator: Expression, magnitudes: => Magnitudes): Boolean = operator match {
+    // Spark computes it before any row is read.
+    case subquery: ScalarSubquery => !subquery.isCorrelated
+    case _: KnownFloatingPointNormalized | _: NormalizeNaNAndZero | _: SpecialFrameBoundary | _: Length => true
+    case Cast(time, DateType, _, _) if time.dataType != DateType && WordTypes.areTimes(time.dataType) => true
+
+    // The optimiser and the blocks add decimals as words only where the sum has room.
+    case _: UnscaledValue | _: MakeDecimal | Sum(_: UnscaledValue, _) => true
+    case Cast(AggregateExpression(Sum(_: MakeDecimal, _), _, _, _, _), _: DecimalType, _, _) => true
+
+    case division: DivModLike if !isPositive(division.right) => false
+    case _: IntegralDivide => WordTypes.areIntegers(operator.children.head.dataType)
+    case _ => magnitudes.fits(operator).getOrElse(ReadersGuards.isHarmless(operator))
+  }
+
+  private def isPositive(value: Expression): Boolean = PartialFunction.cond(value) {
+    case Literal(number: Number, _) => number.doubleValue > 0
+    case Literal(number: Decimal, _) => number.toDouble > 0
+  }
+}
