@@ -26,6 +26,7 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectPreCBORule(_ => ReopenSubqueryJoins)
     extensions.injectPreCBORule(session => new MaterializeCopiedSubplans(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => RecogniseMultiJoins)
+    extensions.injectPreCBORule(_ => ComputeRandomKeysFirst)
     extensions.injectPreCBORule(_ => HashBeforeRandomSplit)
     extensions.injectPlannerStrategy(session => new PlanCubeJoins(session.asInstanceOf[SparkSession]))
     extensions.injectPlannerStrategy(session => new PlanReducedQueries(session.asInstanceOf[SparkSession]))

@@ -23,7 +23,8 @@ class GroupsInPlaceTest {
     static final Map<String, Object> SETTINGS = Map.of(
             "spark.hypercube.eager", true,
             "spark.hypercube.shards", 5,
-            "spark.hypercube.slices", 1);
+            "spark.hypercube.slices", 1,
+            "spark.hypercube.stayRows", 0);
 
     static final String BOTH = "(SELECT payer, payee, at, amount FROM pays UNION ALL SELECT * FROM outs)";
 

@@ -45,7 +45,8 @@ private final class ReductionPlanner(
   def hasLinks: Boolean = links.nonEmpty || lookups.nonEmpty
 
   /** Whether the query gains by reading the layout, where rows are thinned or lie in their groups. */
-  def isOfUse: Boolean = hasLinks || atoms.indices.exists(groupedCopy(_).isDefined)
+  def isOfUse: Boolean = hasLinks || atoms.indices.exists(groupedCopy(_).isDefined) ||
+    graph.quorums.exists(_.hops.forall(endsOf(_).nonEmpty))
 
   /** The copy in which the atom's rows must be read, so that groupings above it can run in place. */
   def groupedCopy(planned: Int): Option[Int] = {
