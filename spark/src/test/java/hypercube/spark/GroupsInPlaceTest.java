@@ -101,9 +101,9 @@ class GroupsInPlaceTest {
             for each month       | 0.55 | SELECT payer, date_trunc('month', at), sum(amount) FROM pays GROUP BY 1, 2 HAVING count(*) > 5
             two distinct counts  | 0.40 | SELECT payer, date(at), count(DISTINCT amount) FROM pays GROUP BY 1, 2 HAVING count(DISTINCT payee) >= 3
             over a union         | 0.65 | SELECT payer, date(at), sum(amount) FROM BOTH GROUP BY 1, 2 HAVING count(DISTINCT payee) >= 3
-            over a lookup        | 0.45 | SELECT payer, date(at), sum(rate) FROM pays JOIN rates ON day = date(at) GROUP BY 1, 2 HAVING count(*) >= 4
-            over dated prices    | 0.45 | SELECT payer, date(at), sum(price) FROM pays JOIN prices ON size = amount AND date(at) BETWEEN since AND coalesce(until, DATE '2000-01-01') GROUP BY 1, 2 HAVING count(*) >= 3
-            that end before      | 0.42 | SELECT payer, date(at), sum(price) FROM pays JOIN prices ON size = amount AND date(at) >= since AND date(at) < until GROUP BY 1, 2 HAVING count(*) >= 2
+            over a lookup        | 0.45 | SELECT payer, date(at), max(rate) FROM pays JOIN rates ON day = date(at) GROUP BY 1, 2 HAVING count(*) >= 4
+            over dated prices    | 0.45 | SELECT payer, date(at), max(price) FROM pays JOIN prices ON size = amount AND date(at) BETWEEN since AND coalesce(until, DATE '2000-01-01') GROUP BY 1, 2 HAVING count(*) >= 3
+            that end before      | 0.42 | SELECT payer, date(at), max(price) FROM pays JOIN prices ON size = amount AND date(at) >= since AND date(at) < until GROUP BY 1, 2 HAVING count(*) >= 2
             over a window        | 1.00 | SELECT payer, date(at), sum(n) FROM (SELECT *, count(*) OVER (PARTITION BY payee) AS n FROM pays) GROUP BY 1, 2 HAVING count(*) >= 3
             a window's count     | 0.50 | SELECT id, n FROM (SELECT *, PACE AS n FROM pays) WHERE n > 2
             its largest          | 0.50 | SELECT payer, date(at), min(n) FROM (SELECT *, PACE AS n FROM pays) GROUP BY 1, 2 HAVING max(n) > 2

@@ -45,8 +45,7 @@ private final class ReductionPlanner(
   def hasLinks: Boolean = links.nonEmpty || lookups.nonEmpty
 
   /** Whether the query gains by reading the layout, where rows are thinned or lie in their groups. */
-  def isOfUse: Boolean = hasLinks || atoms.indices.exists(groupedCopy(_).isDefined) ||
-    graph.quorums.exists(_.hops.forall(endsOf(_).nonEmpty))
+  def isOfUse: Boolean = hasLinks || atoms.indices.exists(groupedCopy(_).isDefined)
 
   /** The copy in which the atom's rows must be read, so that groupings above it can run in place. */
   def groupedCopy(planned: Int): Option[Int] = {

@@ -29,6 +29,9 @@ final case class Groupings(lowest: Int, keys: Seq[Seq[(Int, DataType)]]) {
 /** Nothing but speed depends on what is found here, since a scan says truly how its rows lie. */
 object Groupings {
 
+  /** A quorum above a block is counted on an input whose table has so many times the rows of the others'. */
+  private val LookupRatio = 4
+
   /** By scan, for those that have any. */
   def of(opened: LogicalPlan): Map[Int, Groupings] = {
     val found = mutable.Map.empty[Int, Groupings]
@@ -56,12 +59,19 @@ object Groupings {
         case top: WindowGroupLimit => group(top.partitionSpec, above)
         case _: Filter | _: Generate | Join(_, _, LeftOuter | LeftExistence(_), _, _) =>
           passOnly(plan.children.headOption)
+        case block: OpenBlock =>
+          for ((input, atom) <- block.inputs.zipWithIndex) {
+            val others = block.children.patch(atom, Nil, 1).map(tableRows).sum
+            visit(input, lowest, if (tableRows(input) >= LookupRatio * others) above else Nil)
+          }
         case _ => passOnly(None)
       }
     }
     visit(opened, 0, Nil)
     found.toMap
   }
+
+  private def tableRows(plan: LogicalPlan): Long = OpenedPlan.scansOf(plan).map(_.table.rows).maxOption.getOrElse(0)
 
   private def definitions(columns: Seq[Expression]): Seq[(Attribute, Expression)] = columns.collect {
     case alias: Alias => alias.toAttribute -> alias.child
