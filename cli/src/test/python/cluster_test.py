@@ -150,7 +150,8 @@ class FullRestarts(OnACluster):
 
 class CrashingQueries(OnACluster):
     SLOW = "SELECT id + {} AS answer FROM range(1, 2, 1, 1) WHERE reflect('java.lang.Thread', 'sleep', 8000L) <> ''"
-    HUNGRY = "SELECT length(repeat('x', 2000000000))"  # The optimiser works this out, on the gateway.
+    # The optimiser works this out, on the gateway, and cannot know its size beforehand.
+    HUNGRY = "SELECT reflect('java.nio.ByteBuffer', 'allocate', n) FROM VALUES (2000000000) AS t(n)"
 
     def send(self, sql, gateway):
         """The stock client's answer, or its error as text. It retries by itself while the gateway is away."""
@@ -265,7 +266,6 @@ class OthersGoOn(OnACluster):
         self.cluster.wait_until(lambda: condition() or time.monotonic() > deadline)
         return condition()
 
-    @known_issue("cancelled-task-keeps-its-core", fails_with="still has its core")
     def test_a_cancelled_task_that_never_looks_up_loses_its_core(self):
         with self.cluster.session() as spark, ThreadPoolExecutor() as threads:
             endless = spark.sql("SELECT concat(repeat('a', 70), id) RLIKE '(.*a){30}!' FROM range(0, 1, 1, 1)")
@@ -278,10 +278,11 @@ class OthersGoOn(OnACluster):
                 spark.interruptAll()
         busy = max(self.executors(), key=task_seconds)
         is_freed = self.comes_true(lambda: task_seconds(busy) == 0)
+        survived = alive(busy)
         self.cluster.send(signal.SIGKILL, [{"pid": busy, "role": "executor"}])
         self.assertTrue(is_freed, "The task still has its core")
+        self.assertTrue(survived, "The other tasks lost their executor")
 
-    @known_issue("one-query-kills-every-executor", fails_with="An executor died")
     def test_a_query_that_wants_too_much_memory_fails_alone(self):
         with self.cluster.session() as spark, ThreadPoolExecutor() as threads:
             self.cluster.wait_until(lambda: spark.sql(TRIANGLES).first() and len(self.executors()) == 4)
@@ -290,6 +291,27 @@ class OthersGoOn(OnACluster):
             self.cluster.wait_until(lambda: greedy.done() or not all(map(alive, executors)))
             spark.interruptAll()
         self.assertTrue(all(map(alive, executors)), "An executor died")
+        self.assertIn("[OUT_OF_MEMORY]", str(greedy.exception()))
+
+    def deaths_by(self, sql, failure):
+        """How many executors the query kills before it fails."""
+        with self.cluster.session() as spark:
+            self.cluster.wait_until(lambda: spark.sql(TRIANGLES).first() and len(self.executors()) == 4)
+            executors = self.executors()
+            self.assertRaisesRegex(PySparkException, failure, spark.sql(sql).collect)
+            self.assertEqual(7, spark.sql("SELECT count(*) FROM range(7)").first()[0])
+            return sum(not alive(executor) for executor in executors)
+
+    def test_an_executor_survives_an_error_that_strikes_only_one_task(self):
+        one_row = "FROM range(0, 1, 1, 1)"
+        unforeseen = f"SELECT reflect('java.nio.ByteBuffer', 'allocate', 2000000000 + int(id)) {one_row}"
+        self.assertEqual(0, self.deaths_by(unforeseen, r"\[OUT_OF_MEMORY]"))
+        self.assertEqual(0, self.deaths_by(f"SELECT repeat('ab', 100000 + int(id)) RLIKE '^(a|b)*$' {one_row}", "StackOverflow"))
+
+    @known_issue("filled-heap-costs-executors", fails_with="An executor died")
+    def test_one_task_that_fills_the_heap_bit_by_bit_fails_alone(self):
+        sql = "SELECT size(collect_list(repeat(string(id), 1000))) FROM range(0, 1000000000, 1, 1)"
+        self.assertEqual(0, self.deaths_by(sql, "OUT_OF_MEMORY|WORKERS_LOST|ExecutorLostFailure"), "An executor died")
 
     def test_the_gateway_that_hears_no_other_machine_is_not_ready(self):
         self.read()

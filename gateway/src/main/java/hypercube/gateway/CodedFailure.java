@@ -48,6 +48,7 @@ public record CodedFailure(ErrorCode code, String message) {
     private static final Pattern LOST_GATEWAY =
             Pattern.compile(GRPC_STATUS + "(UNAVAILABLE|DEADLINE_EXCEEDED|UNKNOWN|INTERNAL|CANCELLED)\\b"
                     + "|\\[RETRIES_EXCEEDED]|\\[INVALID_HANDLE\\.");
+    private static final Pattern FULL_HEAP = Pattern.compile("java\\.lang\\.OutOfMemoryError\\b");
     private static final Pattern CANCELLED = Pattern.compile("\\[(OPERATION_CANCELED|SPARK_JOB_CANCELLED)]");
     private static final Pattern LOST_WORKERS = Pattern.compile("ExecutorLostFailure|\\S*FetchFailed"
             + "|\\w+Stage \\d+ \\(.*\\) has failed the maximum allowable number|Master removed our application"
@@ -138,6 +139,9 @@ public record CodedFailure(ErrorCode code, String message) {
         }
         if (begins(cause, FULL_DISK)) {
             return Optional.of(fullDisk(cause));
+        }
+        if (begins(cause, FULL_HEAP)) {
+            return found(ErrorCode.OUT_OF_MEMORY, "The query needs more memory than there is: " + firstLine(cause));
         }
         if (begins(cause, STORAGE)) {
             return found(ErrorCode.STORAGE_UNAVAILABLE, "Too few storage nodes answer: " + firstLine(cause));

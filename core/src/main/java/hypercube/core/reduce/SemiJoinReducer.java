@@ -15,6 +15,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +38,7 @@ public final class SemiJoinReducer {
     private final LocalLayout layout;
     private final PeerExchange exchange;
     private final PriorityThreadPool pool;
+    private final Watcher watcher;
     private final PredicateCache predicates = new PredicateCache();
     private final Map<Long, Reduction> reductions = new ConcurrentHashMap<>();
 
@@ -47,8 +50,19 @@ public final class SemiJoinReducer {
 
     private final MemoryQueue maskMemory;
 
+    /** Runs one shard's part of a pass, and may stop it by force once it is cancelled, since one row can take for ever. */
+    public interface Watcher {
+        void run(BooleanSupplier isCancelled, Runnable work);
+    }
+
+    SemiJoinReducer(LocalLayout layout, long workingBytes, PeerExchange exchange, PriorityThreadPool pool) {
+        this(layout, workingBytes, exchange, pool, (isCancelled, work) -> work.run());
+    }
+
     /** @param workingBytes what reductions may hold beside the layout, on all the members together */
-    public SemiJoinReducer(LocalLayout layout, long workingBytes, PeerExchange exchange, PriorityThreadPool pool) {
+    public SemiJoinReducer(
+            LocalLayout layout, long workingBytes, PeerExchange exchange, PriorityThreadPool pool, Watcher watcher) {
+        this.watcher = watcher;
         this.layout = layout;
         this.exchange = exchange;
         this.pool = pool;
@@ -260,7 +274,7 @@ public final class SemiJoinReducer {
             var step = new PeerExchange.Step(id, passes++);
             var own = new PassCounts();
             return awaitMemory(pass)
-                    .thenCompose(any -> threads.forEach(shards.length, place -> {
+                    .thenCompose(any -> forEachShard(place -> {
                         var sent = new PassCounts();
                         ObjIntConsumer<byte[]> toMember = (message, member) -> {
                             sent.filterBytes += message.length;
@@ -279,6 +293,10 @@ public final class SemiJoinReducer {
                         return exchange.finish(step, own.encode());
                     })
                     .thenCompose(delivery -> next(pass, delivery));
+        }
+
+        private CompletableFuture<Void> forEachShard(IntConsumer work) {
+            return threads.forEach(shards.length, place -> watcher.run(() -> isReleased, () -> work.accept(place)));
         }
 
         private CompletableFuture<Void> awaitMemory(List<ShardOperation> pass) {

@@ -8,6 +8,7 @@ public class JoinException extends RuntimeException {
     public enum Code {
         CANCELLED,
         DISK_FULL,
+        OUT_OF_MEMORY,
         SLACK_EXHAUSTED,
         WORKERS_LOST
     }

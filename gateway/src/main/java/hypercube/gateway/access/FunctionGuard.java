@@ -1,6 +1,7 @@
 package hypercube.gateway.access;
 
 import hypercube.gateway.internals.SparkInternals;
+import hypercube.spark.limits.BoundedCall;
 import hypercube.store.error.CodedException;
 import java.util.Locale;
 import java.util.Set;
@@ -66,7 +67,9 @@ public record FunctionGuard(Function<String, CodedException> refusal) {
     }
 
     private Expression checked(Expression call) {
-        if (call instanceof TimestampAdd add) {
+        if (call instanceof BoundedCall bounded) {
+            checked(bounded.child());
+        } else if (call instanceof TimestampAdd add) {
             checkUnit(add.unit());
         } else if (call instanceof TimestampDiff difference) {
             checkUnit(difference.unit());

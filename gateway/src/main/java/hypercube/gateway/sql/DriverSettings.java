@@ -3,6 +3,8 @@ package hypercube.gateway.sql;
 import hypercube.gateway.GatewaySetting;
 import hypercube.spark.HypercubeExtension;
 import hypercube.spark.fixes.SparkFixesExtension;
+import hypercube.spark.limits.GreedyTaskPlugin;
+import hypercube.spark.limits.ValueLimitsExtension;
 import hypercube.store.catalog.OneVersionExtension;
 import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.disk.VerifiedHdfs;
@@ -11,12 +13,15 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
+import org.apache.spark.serializer.JavaSerializer;
 
-/** Makes a Spark driver ours, in the embedded mode and in a gateway alike. What is already set stays. */
+/** Makes a Spark driver ours, in the embedded mode and in a gateway alike. What is already set stays, but for the serializer. */
 public final class DriverSettings {
     private static final Map<String, String> DEFAULTS = Map.ofEntries(
             Map.entry("spark.scheduler.mode", "FAIR"),
             Map.entry("spark.sql.session.timeZone", "UTC"),
+            // The GreedyTaskPlugin decides which errors an executor survives.
+            Map.entry("spark.executor.killOnFatalError.depth", "0"),
             Map.entry("spark.hadoop.fs.hdfs.impl", VerifiedHdfs.class.getName()),
             // Spark can lose rows when it relies on the partitioning of a union whose exchanges it reuses.
             Map.entry("spark.sql.unionOutputPartitioning", "false"),
@@ -49,12 +54,16 @@ public final class DriverSettings {
 
     public static SparkConf addTo(SparkConf conf) {
         DEFAULTS.forEach(conf::setIfMissing);
+        // Kryo cannot write the records that loads and results are described by. Rows never pass through either.
+        conf.set("spark.serializer", JavaSerializer.class.getName());
+        conf.set("spark.plugins", GreedyTaskPlugin.class.getName() + "," + conf.get("spark.plugins", ""));
         VersionCatalog.settings(GatewaySetting.STORE.text(conf), GatewayCatalog.class)
                 .forEach(conf::set);
         String ours = Stream.of(
                         OneVersionExtension.class,
                         HypercubeExtension.class,
                         SparkFixesExtension.class,
+                        ValueLimitsExtension.class,
                         GatewayExtension.class)
                 .map(Class::getName)
                 .collect(Collectors.joining(","));

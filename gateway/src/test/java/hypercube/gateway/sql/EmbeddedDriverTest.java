@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
 import hypercube.gateway.client.SessionFactory;
-import hypercube.testing.KnownIssue;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Map;
@@ -33,7 +32,6 @@ class EmbeddedDriverTest {
 
     /** Fifty times as many numbers would exhaust a gateway's heap, and fail everybody's queries there. */
     @Test
-    @KnownIssue(name = "constant-crashes-gateway", failsWith = "Planning took")
     void theDriverComputesNoLargeConstant() {
         start();
         bytesToPlan("SELECT size(sequence(1L, 20L))");
@@ -42,7 +40,6 @@ class EmbeddedDriverTest {
     }
 
     @Test
-    @KnownIssue(name = "kryo-fails-every-query", failsWith = "Unable to create serializer")
     void aQueryRunsWithKryo() {
         System.setProperty("spark.serializer", KryoSerializer.class.getName());
         start();

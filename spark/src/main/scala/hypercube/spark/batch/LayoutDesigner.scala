@@ -6,6 +6,7 @@ import hypercube.core.layout.{LayoutSpec, TableSample}
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.{KeyWords, SessionSettings, WordTypes}
 import hypercube.spark.driver.{HypercubeConf, InputScans}
+import hypercube.spark.executor.MessageSerializer
 import hypercube.spark.recognise.scans.{Hop, ScanGraph, TableHop}
 import hypercube.spark.recognise.{TableKey, TableRead, TableSnapshot}
 import org.apache.spark.TaskContext
@@ -103,7 +104,8 @@ private object LayoutDesigner {
     val scan = InputScans.rows(session, copies.table.relation.get, copies.columns.map(copies.table.columns), None)
     val sampled = (0 until SampledSplits).map(_ * scan.getNumPartitions / SampledSplits).toSet
     val survey = surveyor(copies.keys.map(_.word(copies.columnOf(_).get)), sampled)
-    val splits = session.sparkContext.runJob(scan, survey)
+    val splits =
+      session.sparkContext.runJob(scan, survey).map(MessageSerializer.read[(Option[TableSample], TableCensus)])
     val sample = splits.flatMap(_._1).foldLeft(TableSample.none(copies.columns.size))(_.and(_))
     LaidOutTable(copies, scan, sample, splits.map(_._2).foldLeft(TableCensus.Empty)(_.and(_)))
   }
@@ -200,15 +202,14 @@ private object LayoutDesigner {
     items.groupMapReduce(identity)(_ => 1)(_ + _).toSeq.sortBy { case (item, count) => (-count, item.toString) }
 
   /** @param sampled the splits whose first chunks are the sample */
-  private def surveyor(
-      keys: Seq[Expression],
-      sampled: Set[Int]): (TaskContext, Iterator[ColumnarRows]) => (Option[TableSample], TableCensus) = (task, split) =>
-    {
+  private def surveyor(keys: Seq[Expression], sampled: Set[Int]): (TaskContext, Iterator[ColumnarRows]) => Array[Byte] =
+    (task, split) => {
       val chunks = split.buffered
       val sample = chunks.headOption.filter(_ => sampled(task.partitionId())).map { rows =>
         TableSample.of(rows, keys.map(KeyWords.of(_, rows)).asJava)
       }
-      (sample, TableCensus.ofSplit(chunks, keys))
+      // Spark may send results by Kryo, which cannot write a record.
+      MessageSerializer.write((sample, TableCensus.ofSplit(chunks, keys)))
     }
 
   /** Every executor gets as many, unless the table is so small that some had better get none. */

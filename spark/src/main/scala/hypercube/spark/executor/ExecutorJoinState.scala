@@ -34,6 +34,8 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
   private[executor] def narrowed(source: Int): java.util.Map[AnyRef, SoftReference[FilteredChunk]] =
     memos.getOrElseUpdate(source, Collections.synchronizedMap(new WeakHashMap))
 
+  private[executor] def isDropped: Boolean = dropped
+
   private[executor] def stopIfDropped(): Unit = if (dropped) throw new CancellationException("The query has ended")
 
   private[executor] def writeSegment(tileBytes: Array[Long], blocks: Iterable[Array[Byte]]): Long = {

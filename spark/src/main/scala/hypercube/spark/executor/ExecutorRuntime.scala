@@ -8,6 +8,7 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.shuffle.{MemoryBudget, SharedBudget}
 import hypercube.core.tile.ColumnarRows
+import hypercube.spark.limits.TaskReaper
 import org.apache.spark.SparkEnv
 import org.apache.spark.sql.hypercube.{ExecutorStorage, RpcEndpoints, ShuffleFiles}
 
@@ -107,8 +108,9 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
               // Each split is looked up as its turn comes, since one that is in hand cannot be freed by eviction.
               val read = Array.newBuilder[Int]
               val found = group.iterator.flatMap(split => reader.cached(split).map(split -> _)).tapEach(read += _._1)
-              val result =
+              val result = TaskReaper.watching(state.isDropped) {
                 scanTask.settings.applyTo(Option.when(found.hasNext)(scanTask.pass.run(scanTask, state, found)))
+              }
               (read.result(), result)
             }
           }

@@ -10,6 +10,7 @@ import hypercube.core.layout.{LayoutBuilder, LayoutStorage, LocalLayout, ShardAs
 import hypercube.core.reduce.{ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.{KeyWords, SessionSettings}
+import hypercube.spark.limits.TaskReaper
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.Partition
 import org.apache.spark.rdd.RDD
@@ -65,7 +66,9 @@ private final class LayoutMember(
     build(
       new LayoutBuilder(LayoutMember.BaseOperation, command.spec, assignment, exchange, pool, storage, scans),
       storage) { layout =>
-      reducer.complete(new SemiJoinReducer(layout, command.workingBytes, exchange, pool))
+      val watcher: SemiJoinReducer.Watcher =
+        (isCancelled, work) => TaskReaper.watching(isCancelled.getAsBoolean)(work.run())
+      reducer.complete(new SemiJoinReducer(layout, command.workingBytes, exchange, pool, watcher))
     }.whenComplete((_, failure) => if (failure != null) exchange.close(failure))
   }
 

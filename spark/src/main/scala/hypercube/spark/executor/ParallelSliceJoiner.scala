@@ -14,6 +14,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import hypercube.core.shuffle.{Slice, TileBuffer}
+import hypercube.spark.limits.TaskReaper
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow
@@ -114,7 +115,8 @@ private final class ParallelSliceJoiner(
     private def assist(joiner: SliceJoiner, ended: CompletableFuture[Unit]): Unit = {
       SparkSchedulerState.actFor(task)
       def take() = if (runtime.joiningThreads.get > cores) None else Option(waiting.poll())
-      try Using.resource(joiner)(joiner => send(joiner.rows(buffer, () => take())))
+      def join(): Unit = Using.resource(joiner)(joiner => send(joiner.rows(buffer, () => take())))
+      try TaskReaper.watching(task.isInterrupted() || failure.get != null)(join())
       catch { case cause: Throwable => failure.compareAndSet(null, cause) }
       finally {
         runtime.joiningThreads.decrementAndGet()

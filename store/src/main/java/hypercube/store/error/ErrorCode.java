@@ -7,6 +7,7 @@ public enum ErrorCode {
     CANCELLED(1),
     SLACK_EXHAUSTED(1),
     WORKERS_LOST(1),
+    OUT_OF_MEMORY(1),
     CORRUPT_STORE(1),
     DAEMON_CRASHED(1),
     QUERY_QUARANTINED(1),

@@ -1,0 +1,123 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.client.SessionFactory;
+import hypercube.store.error.ErrorCode;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A value that no heap holds is refused before it is made, wherever Spark would compute it. */
+@Tag("slow")
+class ValueLimitsTest {
+    private static SparkSession session;
+
+    @BeforeAll
+    static void start(@TempDir Path home) {
+        System.setProperty("spark.master", "local[2]");
+        session = SessionFactory.embedded(home);
+    }
+
+    @AfterAll
+    static void stop() {
+        session.stop();
+        System.clearProperty("spark.master");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT size(sequence(1L, 2000000000L))",
+                "SELECT size(sequence(TIMESTAMP'2000-01-01', TIMESTAMP'2060-01-01', INTERVAL 1 SECOND))",
+                "SELECT length(repeat('0123456789', nvl('2000000000', '1')))",
+                "SELECT size(array_repeat(space(100000), 2000000))",
+                "SELECT size(array_insert(array(1L), 2000000000, 1L))",
+                "SELECT size(sequence(1L, n)) FROM (SELECT 2000000000L AS n)",
+                "SELECT size(sequence(1L, n)) FROM VALUES (2000000000L) AS t(n)",
+                "SELECT 1 FROM VALUES (2000000000L) AS t(n) WHERE size(sequence(1L, n)) > 0",
+                "SELECT size(sequence(1L, 2000000000L * size(array(id)))) FROM range(1)",
+                "SELECT hash(array_repeat(id, 2000000000)) FROM range(1)",
+                "SELECT replace(s, 'a', s) FROM VALUES (repeat('a', 500000)) AS t(s)",
+                "SELECT array_join(sequence(1, 100000), s) FROM VALUES (repeat('a', 500000)) AS t(s)",
+                "SELECT transform(sequence(1, 100000), i -> repeat('x', n)) FROM VALUES (10000000) AS t(n)",
+                "SELECT aggregate(sequence(1, 40), s, (sum, i) -> sum || sum) FROM VALUES ('x') AS t(s)",
+                "DECLARE VARIABLE large = sequence(1L, 2000000000L)",
+                "EXECUTE IMMEDIATE repeat('SELECT 1  ', 2000000000)"
+            })
+    void aValueThatFitsNowhereIsRefused(String sql) {
+        assertRefused(sql);
+    }
+
+    @Test
+    void aValueThatIsDoubledAgainAndAgainIsRefused() {
+        assertRefused("SELECT s || s AS s FROM (".repeat(35) + "SELECT * FROM VALUES ('x') AS t(s)" + ")".repeat(35));
+        assertRefused("SELECT * FROM VALUES (1) AS t(n) WHERE " + "hex(".repeat(35) + "'x'" + ")".repeat(35)
+                + " > string(n)");
+    }
+
+    /** Where only a constant will do, Spark itself refuses one that is too large to be folded. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM VALUES (sequence(1L, 2000000000L))",
+                "SELECT * FROM range(3) LIMIT size(sequence(1L, 2000000000L))",
+                "SELECT * FROM IDENTIFIER(lpad('t', 2000000000))",
+                "SELECT from_json('{}', format_string('%2000000000s', 'a INT'))"
+            })
+    void analysisComputesNoLargeValue(String sql) {
+        assertEquals(ErrorCode.BAD_SQL, failureOf(sql).code());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '#', quoteCharacter = '"', textBlock = """
+            SELECT size(sequence(1L, 2000000L))                                                   # 2000000
+            SELECT count(*) FROM range(9000) WHERE array_contains(sequence(1L, 5000L), id)        # 5000
+            SELECT * FROM VALUES (length(upper(repeat('ab', 20000))))                             # 40000
+            SELECT if(id = 0, 0, size(sequence(1L, 2000000000L))) FROM range(1)                   # 0
+            SELECT if(id = 0, 0, size(sequence(1L, 9000L DIV 0))) FROM range(1)                   # 0
+            SELECT repeat(string(id), id) FROM range(3, 4) GROUP BY repeat(string(id), id)        # 333
+            SELECT repeat(nullif(string(id), '0'), 1 DIV id) IS NULL FROM range(1)                # true
+            SELECT string(array_repeat(nullif(id, 2), int(id))) FROM range(2, 3)                  # [null, null]
+            SELECT string(array_insert(array(id), int(id), NULL)) FROM range(3, 4)                # [3, null, null]
+            SELECT hex(lpad(x'01', int(id), x'ff')) FROM range(3, 4)                              # FFFF01
+            SELECT hex(lpad(x'01', n, x'ff')) FROM VALUES (3) AS t(n)                             # FFFF01
+            SELECT size(sequence(DATE'2020-01-01', DATE'2020-01-01' + int(id))) FROM range(3, 4)  # 4
+            SELECT size(sequence(id, 1)) FROM range(3, 4)                                         # 3
+            SELECT concat_ws(s, NULL, 'a', array('b')) || upper(s) FROM VALUES ('x') AS t(s)      # axbX
+            SELECT string(transform(array(1, 2), i -> repeat(string(i), i)))                      # [1, 22]
+            """)
+    void anOrdinaryQueryKeepsItsAnswer(String sql, String answer) {
+        assertEquals(answer, String.valueOf(session.sql(sql).first().get(0)));
+    }
+
+    @Test
+    void aColumnKeepsItsName() {
+        var rows = session.sql("SELECT sequence(1, id), transform(array(id), i -> i + 1) FROM range(1)");
+        assertEquals(
+                List.of(
+                        "sequence(1, id)",
+                        "transform(array(id), lambdafunction((namedlambdavariable() + 1), namedlambdavariable()))"),
+                List.of(rows.columns()));
+    }
+
+    private static void assertRefused(String sql) {
+        var failure = failureOf(sql);
+        assertEquals(ErrorCode.OUT_OF_MEMORY, failure.code(), failure.message());
+    }
+
+    private static CodedFailure failureOf(String sql) {
+        return CodedFailure.of(
+                assertThrows(Exception.class, () -> session.sql(sql).collect()));
+    }
+}

@@ -1,0 +1,57 @@
+package hypercube.spark.limits;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.expressions.RLike;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import scala.Function0;
+
+@Tag("slow")
+@Timeout(300)
+class TaskReaperTest {
+    @Test
+    void ofThreeCancelledThreadsOnlyTheOneInAnExpressionIsStopped() throws Exception {
+        var released = new CompletableFuture<String>();
+        var mayEnd = new AtomicBoolean();
+        var waiting = cancelled(released::join);
+        var elsewhere = cancelled(() -> {
+            while (!mayEnd.get()) Thread.onSpinWait();
+            return "unharmed";
+        });
+        var endless = new RLike(
+                Literal.create("a".repeat(70), DataTypes.StringType),
+                Literal.create("(.*a){30}!", DataTypes.StringType));
+        var evaluating = cancelled(() -> endless.eval(null));
+        try {
+            while (TaskReaper.reap().toMillis() < 2500 || !evaluating.isDone()) Thread.sleep(50);
+        } finally {
+            mayEnd.set(true);
+        }
+        assertInstanceOf(
+                ThreadDeath.class,
+                assertThrows(ExecutionException.class, evaluating::get).getCause());
+        assertEquals("unharmed", elsewhere.get());
+        assertTrue(TaskReaper.reap().toMillis() < 1000, "Time that a thread only waited was counted");
+        released.complete("unharmed");
+        assertEquals("unharmed", waiting.get());
+    }
+
+    private static FutureTask<Object> cancelled(Function0<Object> work) {
+        var task = new FutureTask<>(() -> TaskReaper.watching(() -> true, work));
+        var thread = new Thread(task);
+        thread.setDaemon(true);
+        thread.start();
+        return task;
+    }
+}
