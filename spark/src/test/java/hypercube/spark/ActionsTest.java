@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -156,6 +157,19 @@ class ActionsTest {
                 .toList();
         assertEquals(ROWS, found.size());
         assertTrue(EXPECTED.equals(found));
+    }
+
+    /** A job over a query's RDD is no SQL execution, so Spark does not hand the session's settings to its tasks. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a.id", "a.id + b.id"})
+    void aQuerysRddKeepsTheSessionsSettings(String value) {
+        spark.conf().set("spark.sql.legacy.timeParserPolicy", "LEGACY");
+        spark.conf().set("spark.sql.ansi.enabled", false);
+        var sql =
+                "SELECT a.id FROM range(100) a JOIN range(100) b USING (id) WHERE unix_date(to_date(concat(%s + 2000, '-01-01 and more'), 'yyyy-MM-dd')) > 0";
+        Supplier<Long> count = () -> spark.sql(sql.formatted(value)).javaRDD().count();
+        assertEquals(100, Outcome.withoutEngine(spark, count));
+        assertEquals(100, count.get());
     }
 
     @Test

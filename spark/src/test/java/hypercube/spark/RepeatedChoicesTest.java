@@ -67,6 +67,7 @@ class RepeatedChoicesTest {
                 "WITH pairs AS %s SELECT day, sum(amount) FROM pairs GROUP BY day",
                 "SELECT day, max_by(x, 1) FROM %s GROUP BY day",
                 "SELECT day, max_by(x, 1) FROM %s GROUP BY ROLLUP(day)",
+                "SELECT day, max_by(x, 1) FROM (SELECT *, x FROM %s) GROUP BY ROLLUP(day)",
                 "SELECT x FROM %s ORDER BY day OFFSET 3000",
                 "SELECT x FROM (FROM %s ORDER BY day) TABLESAMPLE (50 PERCENT) REPEATABLE (1)",
                 "SELECT x, row_number() OVER (ORDER BY day) FROM %s"

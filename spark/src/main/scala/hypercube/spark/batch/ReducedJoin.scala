@@ -4,7 +4,7 @@ import hypercube.core.plan.EstimateBuilder
 import hypercube.core.reduce.ReductionResult
 import hypercube.core.report.JoinEstimate
 import hypercube.core.tile.ColumnarRows
-import hypercube.spark.codegen.ColumnPacker
+import hypercube.spark.codegen.{ColumnPacker, SessionSettings}
 import hypercube.spark.driver._
 import hypercube.spark.executor.{CellAccount, SingleCellJoin}
 import hypercube.spark.recognise.{GroupedOutput, JoinSource, MultiJoin}
@@ -92,7 +92,8 @@ private[spark] final class SingleCellBlock private[batch] (
     listener.announce()
     survivors.lease.onRelease(progress.enter("done"))
     () => {
-      val join = SingleCellJoin(query, sources.map(_.selection), tuples, totals, conf.blockRows)
+      val join =
+        SingleCellJoin(query, sources.map(_.selection), tuples, totals, conf.blockRows, SessionSettings.of(session))
       val inputs = sources.map(inOnePartition(session, _))
       val joined = new SingleCellJoinRdd(inputs, account.copy(rows = unreduced.sum), join, ledger)
       progress.enter("join")

@@ -3,7 +3,10 @@ package hypercube.spark.codegen
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.internal.SQLConf
 
-/** A session's SQL settings, which some expressions read as they run. Spark hands them to its tasks, and to no other thread. */
+/**
+ * A session's SQL settings, which some expressions read as they run. Spark hands them to the tasks of a SQL execution,
+ * and neither to other threads nor to the tasks of a job over a query's RDD.
+ */
 final case class SessionSettings(values: Map[String, String]) {
   @transient private lazy val conf = {
     val conf = new SQLConf

@@ -176,7 +176,8 @@ private[spark] final class MultiwayJoinExecution(
       conf.cellBytes.getOrElse(Long.MaxValue),
       conf.blockRows,
       room.capacity.cores,
-      if (conf.features.eager) Duration.Zero else MultiwayJoinExecution.AloneFor
+      if (conf.features.eager) Duration.Zero else MultiwayJoinExecution.AloneFor,
+      scanTask.settings
     )
     val handler =
       new TaskRequestHandler(

@@ -9,6 +9,7 @@ import hypercube.core.query.JoinQuery
 import hypercube.core.schedule.{RunPacer, SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.{FetchManifest, TileBuffer, TileSchema}
 import hypercube.core.tile.ColumnarRows
+import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.recognise.{GroupedOutput, TupleExpressions}
 import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
@@ -38,7 +39,8 @@ final case class JoinTaskDescriptor(
     cellBytes: Long,
     batchRows: Int,
     cores: Int,
-    aloneFor: FiniteDuration)
+    aloneFor: FiniteDuration,
+    settings: SessionSettings)
 
 /** One task of the join: the tuples of whichever slices the scheduler gives it, one run after another. */
 final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], index: Int, task: TaskContext)
@@ -113,7 +115,7 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
     new TileFetcher(buffer, runtime, round, descriptor.splits, manifest.bytes.toDouble / descriptor.mappedBytes)
   }
 
-  private def remap(command: RemapCommand): Unit = {
+  private def remap(command: RemapCommand): Unit = descriptor.settings.applyTo {
     val passResult =
       runtime.run(
         MessageSerializer.read[ScanTaskDescriptor](command.scanTask),

@@ -5,7 +5,7 @@ import java.util.function.BooleanSupplier
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.join.{AtomCursor, LocalJoin, PartialAggregator}
-import hypercube.spark.codegen.{ColumnarRowView, GeneratedCode, TupleRow}
+import hypercube.spark.codegen.{ColumnarRowView, GeneratedCode, SessionSettings, TupleRow}
 import hypercube.spark.recognise.{GroupedOutput, TupleExpressions}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.BoundReference
@@ -27,13 +27,15 @@ private object OutputProjector {
       tuples: TupleExpressions,
       index: Int,
       cursors: Array[AtomCursor],
+      settings: SessionSettings,
       host: LocalJoin.Host): BooleanSupplier = {
     // Numbered by its own fields, a condition has the same code at every hop, and is compiled once.
     val read = tuples.conditions(index).collect { case field: BoundReference => field.ordinal }.distinct
     val tested = new TupleRow(read.map(tuples.fields), cursors)
-    lazy val predicate = GeneratedCode.predicate(tuples.conditions(index).transformUp { case field: BoundReference =>
+    def renumbered = tuples.conditions(index).transformUp { case field: BoundReference =>
       field.copy(ordinal = read.indexOf(field.ordinal))
-    })
+    }
+    lazy val predicate = settings.applyTo(GeneratedCode.predicate(renumbered))
     () => { host.stopIfCancelled(); predicate.eval(tested) }
   }
 

@@ -9,7 +9,7 @@ import hypercube.core.join.{AtomCursor, LocalJoin}
 import hypercube.core.query.JoinQuery
 import hypercube.core.shuffle.InMemoryCell
 import hypercube.core.tile.ColumnarRows
-import hypercube.spark.codegen.{SelectionEvaluator, SourceSelection}
+import hypercube.spark.codegen.{SelectionEvaluator, SessionSettings, SourceSelection}
 import hypercube.spark.recognise.{GroupedOutput, TupleExpressions}
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.catalyst.InternalRow
@@ -25,13 +25,14 @@ final case class SingleCellJoin(
     selections: Seq[SourceSelection],
     tuples: TupleExpressions,
     totals: Option[GroupedOutput],
-    batchRows: Int) {
+    batchRows: Int,
+    settings: SessionSettings) {
 
   /** @param inputs by atom */
   def run(inputs: Seq[Iterator[ColumnarRows]], task: TaskContext): Iterator[InternalRow] = {
     val host = new LocalJoin.Host {
       override def condition(condition: Int, cursors: Array[AtomCursor]): BooleanSupplier =
-        OutputProjector.condition(tuples, condition, cursors, this)
+        OutputProjector.condition(tuples, condition, cursors, settings, this)
       override def yieldToOthers(): Unit = ()
       override def stopIfCancelled(): Unit = SparkSchedulerState.stopIfKilled(task)
     }

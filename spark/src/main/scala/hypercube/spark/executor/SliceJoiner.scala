@@ -41,7 +41,7 @@ private final class SliceJoiner(
   }
 
   override def condition(condition: Int, cursors: Array[AtomCursor]): BooleanSupplier =
-    OutputProjector.condition(descriptor.tuples, condition, cursors, this)
+    OutputProjector.condition(descriptor.tuples, condition, cursors, descriptor.settings, this)
 
   override def yieldToOthers(): Unit = {
     runtime.yieldToPasses()

@@ -121,10 +121,16 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
     })
   }
 
-  /** In the first use of a ROLLUP its columns have the ids of its input's, and in the others they do not. */
+  /**
+   * In the first use of a ROLLUP its columns have the ids of its input's, and in the others they do not. So only in the
+   * first does a column that is selected twice have one id.
+   */
   private def withNewColumnsForRollups(step: LogicalPlan): LogicalPlan = step.transformUpWithNewOutput {
     case rollup: Expand =>
-      val columns = rollup.output.map(_.newInstance())
+      val byValues = mutable.Map.empty[Seq[Expression], Attribute]
+      val columns = rollup.output.lazyZip(rollup.projections.transpose).map { (column, values) =>
+        byValues.getOrElseUpdate(values.map(_.canonicalized), column.newInstance())
+      }
       rollup.copy(output = columns) -> rollup.output.zip(columns)
   }
 
