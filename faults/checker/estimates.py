@@ -14,8 +14,6 @@ from checker.answers import nights
 
 LIMIT = 1.5
 CALM_LIMIT = 1.1
-MAY_RUN_AGAIN = "the query would run as it was written, with a further estimate"
-RAN_AGAIN = "its plan over the survivors raised an error"
 MOVING = ("shuffling", "joining")
 
 # The lines of the command line's standard error that matter here.
@@ -65,17 +63,6 @@ def binding_printout(query):
 
 def block_estimates(report):
     return [block["estimated_rows"] for block in report["blocks"]]
-
-
-def runs_of(report):
-    """The estimates of the blocks of a run that was given up after a false error, and those of the run that counts.
-
-    Only a run that had said beforehand that this might happen may be given up.
-    """
-    estimates, notes = block_estimates(report), [str(block.get("notes")) for block in report["blocks"]]
-    again = next((place for place, said in enumerate(notes) if RAN_AGAIN in said), 0)
-    given_up = again if again and MAY_RUN_AGAIN in notes[0] else 0
-    return estimates[:given_up], estimates[given_up:]
 
 
 def has_join(name):
@@ -164,8 +151,7 @@ def the_estimate_that_is_told_is_the_one_that_binds(case):
         elif not case.history.faults_between(query.began, query.ended):
             for told in (told for _, told in query.reply.get("seen", []) if told):
                 so_far = collections.Counter(told["blocks"])
-                is_part = so_far < blocks or so_far == blocks and MAY_RUN_AGAIN in str(report)
-                holds = so_far == blocks if told["whole"] else so_far and is_part
+                holds = so_far == blocks if told["whole"] else so_far and so_far < blocks
                 if not holds or told["rows"] != sum(told["blocks"]):
                     yield f"{query} announced {told}, {reported}"
 
@@ -185,7 +171,7 @@ def each_block_is_one_counted_round(case):
         report, expected = answer.report, workload.outline(answer.name)
         estimates, shuffled = block_estimates(report), [ledger["shuffled_rows"] for ledger in report["ledgers"]]
         left_to_spark = tuple(sorted(join.partition(" JOIN")[0] for join in report["fallbacks"]))
-        if (found := workload.Outline(len(runs_of(report)[1]), report["shuffle_rounds"], left_to_spark)) != expected:
+        if (found := workload.Outline(len(estimates), report["shuffle_rounds"], left_to_spark)) != expected:
             yield f"{answer.label} ran as {found}, not as {expected}: {report['fallbacks']}"
         if report["left_out"] or sum(estimates) != report["estimated_rows"]:
             yield f"{answer.label} estimated {report['estimated_rows']} for {estimates}, without {report['left_out']}"

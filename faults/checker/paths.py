@@ -25,10 +25,6 @@ def counts_a_quorum(name, report):
     return name == "bursts" and any(2 * scan["rows"] < scan["filtered_rows"] for scan in report["scans"])
 
 
-def is_stored(name, report):
-    return estimates.MAY_RUN_AGAIN in str(report) and estimates.RAN_AGAIN not in str(report)
-
-
 def groups_in_place(name, report):
     """An exchange would move nearly all the rows that are grouped."""
     return name == "totals" and report["scans"] and 2 * report["other_rows"] < report["scans"][0]["rows"]
@@ -45,9 +41,7 @@ def lost_its_table(name, report):
 PATHS = {
     "reduced through a union": passes_a_union,
     "reduced through windows and lookups": looks_up,
-    "stored its result": is_stored,
-    "ran again after a false error": says(estimates.RAN_AGAIN),
-    "had a stage as a temporary table": has_table,
+    "had a temporary table": has_table,
     "    and lost the layout": lost_its_table,
     "left its largest input in place": says("stays where it is"),
     "had its groups and windows in place": groups_in_place,

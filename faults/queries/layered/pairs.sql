@@ -1,4 +1,4 @@
--- A ring over groups whose sums are compared. They are computed once, as a stage, and laid out as a temporary table.
+-- A ring over groups whose sums are compared.
 WITH pairs AS (SELECT src, dst, sum(amount) AS total, max(second) AS last FROM transfers WHERE id % 9 <> :n GROUP BY src, dst)
 SELECT a.src, b.src AS via, c.src AS back, a.total, c.last
 FROM pairs a

@@ -1,4 +1,4 @@
--- Money followed from the largest payments. Each frontier is a stage that reads the one before.
+-- Money followed from the largest payments. Each frontier is a block that reads the one before.
 WITH one AS (SELECT src, dst, min(second) AS second FROM transfers WHERE amount >= 996 + :n GROUP BY src, dst),
 two AS (
   SELECT f.src, t.dst, min(t.second) AS second
