@@ -63,4 +63,4 @@ None of these four was timed alone.
 A seat that has been sealed cannot come back to help, so at the end of a night a lost or slow cell may have one executor while others idle.
 Lost map outputs are made again only when a survivor first needs them. Doing it at once would delay that survivor's own cell by as much.
 Where cells are many and executors few, as with `--workers 64` on three machines, keeping them would put the whole shuffle on disk, so
-the fourth way is still open there.
+the fourth way stayed open there. It has [since been closed](bug-accusation-with-small-cells.md), at that price.

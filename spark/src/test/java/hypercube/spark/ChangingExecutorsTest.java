@@ -5,6 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.spark.batch.SingleCellJoinRdd;
+import hypercube.spark.executor.DriverRequest;
+import hypercube.spark.executor.TaskPlace;
 import hypercube.spark.fuzz.Snapshots;
 import hypercube.testing.KnownIssue;
 import java.io.IOException;
@@ -95,7 +98,6 @@ class ChangingExecutorsTest {
 
     /** The estimate pays for two executors' copies, and each of three is the best place for a part of the large input. */
     @Test
-    @KnownIssue(name = "broadcast-tasks-decline-for-ever", failsWith = "Its tasks are declined for ever")
     void aJoinInPlaceEndsAlthoughExecutorsArrive() {
         int newest = executors.ids().stream().mapToInt(Integer::parseInt).max().orElseThrow();
         keepExecutors(1);
@@ -124,8 +126,26 @@ class ChangingExecutorsTest {
         }
     }
 
+    /** The estimate pays for two fetches, so the second must not go to what may be the lost machine come back. */
     @Test
-    @KnownIssue(name = "one-copy-beside-a-living-peer", failsWith = "has one copy")
+    void aSingleCellIsNotFetchedAgainByAnExecutorThatCameLater() {
+        var sql = "SELECT a.id, b.id FROM hops a JOIN hops b ON b.src = a.dst";
+        Hypercube.expect(spark.sql(sql));
+        try (var query = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {})) {
+            var ledger = RepeatedLossesTest.find(
+                            SingleCellJoinRdd.class,
+                            spark.sql(sql).queryExecution().toRdd())
+                    .ledger();
+            var newcomer = new DriverRequest.PlaceCell(new TaskPlace("newcomer", -1), 0);
+            var survivor = new DriverRequest.PlaceCell(new TaskPlace(Collections.min(executors.ids()), -1), 0);
+            assertEquals(true, ledger.answer(newcomer));
+            ledger.answer(new DriverRequest.ChargeSurvivors(1, 0));
+            assertEquals(List.of(false, true), List.of(ledger.answer(newcomer), ledger.answer(survivor)));
+        }
+    }
+
+    @Test
     void rowsThatCannotBeComputedAgainWaitForABusyPeer() {
         var rows = JavaSparkContext.fromSparkContext(spark.sparkContext())
                 .parallelize(List.of(1), 1)

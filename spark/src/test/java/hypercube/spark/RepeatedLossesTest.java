@@ -2,18 +2,22 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.JoinException;
 import hypercube.spark.batch.SurvivorRdd;
 import hypercube.spark.driver.JoinRdd;
 import hypercube.spark.executor.DriverRequest;
 import hypercube.spark.executor.MapOutputLocations;
+import hypercube.spark.executor.RemapCommand;
 import hypercube.spark.executor.SurvivorLocation;
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.testing.KnownIssue;
+import java.io.RandomAccessFile;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.SparkSession;
@@ -66,7 +70,6 @@ class RepeatedLossesTest {
 
     /** A task that maps a split again is declined if that split is another join's output, whose cells are elsewhere. */
     @Test
-    @KnownIssue(name = "one-loss-under-nested-joins", failsWith = "was lost 17 times")
     void aMapOutputThatIsLostOnceCountsOnceHoweverManyTasksAreDeclined() {
         try (var query = Hypercube.scope(spark)) {
             var handler = find(JoinRdd.class, spark.sql(PAIRS).queryExecution().toRdd())
@@ -92,8 +95,62 @@ class RepeatedLossesTest {
         }
     }
 
+    /** The executor that can make the split again may not need it for any cell of its own. */
     @Test
-    @KnownIssue(name = "lost-copies-have-no-code", failsWith = "Every copy was lost")
+    void aSplitWhoseTaskWasDeclinedGoesToTheNextTaskThatStarts() {
+        try (var query = Hypercube.scope(spark)) {
+            var handler = find(JoinRdd.class, spark.sql(PAIRS).queryExecution().toRdd())
+                    .handler();
+            var known = (MapOutputLocations)
+                    handler.answer(new DriverRequest.Locate(-1, -1, Map$.MODULE$.empty(), new BitSet()));
+            var lost = known.outputs().get()[0];
+            var wanted = new BitSet();
+            wanted.set(lost.splits()[0]);
+            assertEquals(Option.empty(), handler.answer(new DriverRequest.AdoptSplit(-2)));
+
+            handler.answer(new DriverRequest.Locate(-3, -1, new Map1<>(lost.id(), "Its executor was lost"), wanted));
+            var adopted = (RemapCommand) ((Option<?>) handler.answer(new DriverRequest.AdoptSplit(-4))).get();
+            assertEquals(lost.splits()[0], adopted.split());
+        }
+    }
+
+    /** The mapper's file is cut short, so that a cell gets its first tiles and not its last. */
+    @Test
+    void aFetchThatBreaksOffCostsNoRow() {
+        var sql = """
+            SELECT count(*) FROM range(0, 3000, 1, 1) a JOIN range(0, 4000, 1, 1) b ON b.id = a.id + 1
+                                 JOIN range(0, 5000, 1, 1) c ON c.id % 100 = b.id % 100 AND c.id % 7 = a.id % 7""";
+        var expected = Outcome.pairwise(spark, sql);
+        spark.conf().set("spark.hypercube.workers", 8);
+        var disk = spark.sparkContext().env().blockManager().diskBlockManager();
+        var others = Set.copyOf(CollectionConverters.asJava(disk.getAllFiles()));
+        Runnable cutShort = () -> CollectionConverters.asJava(disk.getAllFiles()).stream()
+                .filter(file -> file.getName().endsWith(".data") && !others.contains(file))
+                .forEach(file -> assertDoesNotThrow(() -> {
+                    try (var data = new RandomAccessFile(file, "rw")) {
+                        data.setLength(data.length() - 1);
+                    }
+                }));
+
+        var first = FirstEstimate.of(spark, sql, cutShort);
+        var report = first.outcome().assertAnswer(expected).report();
+        assertTrue(report.toString().contains("is unreadable"), "The fault struck");
+        assertEquals(first.rows(), report.shuffledRows());
+    }
+
+    /** One task would otherwise fetch every cell, and its loss would cost them all. */
+    @Test
+    void aCoalesceDoesNotGatherTheCells() {
+        spark.conf().set("spark.hypercube.workers", 4);
+        spark.conf().set("spark.hypercube.slices", 2);
+        try (var query = Hypercube.scope(spark)) {
+            var rows = spark.sql(PAIRS).coalesce(1).queryExecution().toRdd();
+            var join = find(JoinRdd.class, rows);
+            assertFalse(CollectionConverters.asJava(rows.getNarrowAncestors()).contains(join));
+        }
+    }
+
+    @Test
     void rowsThatCannotBeComputedAgainAreLostWithTheCodeForLostWorkers() {
         var context = spark.sparkContext();
         var chosen = "(SELECT id, row_number() OVER (PARTITION BY src ORDER BY dst % 2) AS place FROM t)";
@@ -110,7 +167,7 @@ class RepeatedLossesTest {
         }
     }
 
-    private static <T> T find(Class<T> kind, RDD<?> rows) {
+    static <T> T find(Class<T> kind, RDD<?> rows) {
         return CollectionConverters.asJava(Lineage.of(
                         CollectionConverters.asScala(List.<RDD<?>>of(rows)).toSeq()))
                 .stream()

@@ -3,7 +3,6 @@ package hypercube.spark;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
@@ -12,10 +11,12 @@ import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A program may read a join's rows twice in one job or query, as it may those of Spark's joins. */
 @Tag("slow")
+@Timeout(300)
 class RereadJoinTest {
     private static final String PAIRS = "SELECT a.id AS x, b.id AS y FROM t a JOIN t b ON b.src = a.dst";
 
@@ -28,7 +29,6 @@ class RereadJoinTest {
     }
 
     @Test
-    @KnownIssue(name = "join-read-twice", failsWith = "SLACK_EXHAUSTED")
     void onBothSidesOfALazyCheckpointsOuterJoin(@TempDir Path folder) {
         spark.sparkContext().setCheckpointDir(folder.toString());
         assertCountsAsSparkDoes(() -> {
@@ -38,7 +38,6 @@ class RereadJoinTest {
     }
 
     @Test
-    @KnownIssue(name = "join-read-twice", failsWith = "SLACK_EXHAUSTED")
     void inACartesianProduct() {
         var numbers = JavaSparkContext.fromSparkContext(spark.sparkContext()).parallelize(List.of(1, 2, 3, 4), 2);
         assertCountsAsSparkDoes(
@@ -46,11 +45,30 @@ class RereadJoinTest {
     }
 
     @Test
-    @KnownIssue(name = "join-read-twice", failsWith = "may not go on")
     void zippedWithThemselves() {
         assertCountsAsSparkDoes(() -> {
             var rows = spark.sql(PAIRS).javaRDD();
             return rows.zip(rows).count();
+        });
+    }
+
+    @Test
+    void zippedWithThemselvesEachRowMeetsItself() {
+        spark.conf().set("spark.hypercube.slices", 4);
+        assertCountsAsSparkDoes(() -> {
+            var rows = spark.sql("SELECT a.id, b.id FROM range(3000) a JOIN range(3000) b ON a.id % 100 = b.id % 100")
+                    .javaRDD();
+            return rows.zip(rows).filter(pair -> pair._1().equals(pair._2())).count();
+        });
+    }
+
+    /** Each task is in the middle of one partition when it asks for another, which a second task is in the middle of. */
+    @Test
+    void inACartesianProductWithThemselves() {
+        spark.conf().set("spark.hypercube.slices", 2);
+        assertCountsAsSparkDoes(() -> {
+            var rows = spark.sql(PAIRS + " WHERE a.id < 20").javaRDD();
+            return rows.cartesian(rows).count();
         });
     }
 

@@ -8,7 +8,6 @@ import hypercube.core.shuffle.MemoryBudget;
 import hypercube.spark.driver.DriverRuntime;
 import hypercube.spark.executor.ExecutorRuntime;
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.testing.KnownIssue;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;

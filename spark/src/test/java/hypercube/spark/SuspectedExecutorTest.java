@@ -3,7 +3,6 @@ package hypercube.spark;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +27,6 @@ class SuspectedExecutorTest {
     }
 
     @Test
-    @KnownIssue(name = "shuffle-files-outlive-their-query", failsWith = "The query's files")
     void itsShuffleFilesStillGoWithTheirQuery(@TempDir Path scratch) throws Exception {
         Map<String, Object> settings = Map.of(
                 "spark.local.dir", scratch.toString(),

@@ -1,7 +1,5 @@
 package hypercube.core.schedule;
 
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Set;
 
 /**
@@ -43,19 +41,28 @@ record ExposureLimit(JoinStageScheduler.ClusterView cluster, RetryBudget budget,
     /** Whether another executor should take the group, because this one is slow or would become too costly to lose. */
     boolean needsGroupElsewhere(FetchGroup group, TaskAttemptState state) {
         String executor = state.executor();
+        if (!mayFetch(executor)) {
+            return true;
+        }
         if (budget.covers(executor, group)) {
             return cluster.isSlow(executor) && cluster.executors().stream().anyMatch(this::isFreshAndFit);
         }
         // Once a loss has used up so much of the budget that it cannot cover another, speed comes first.
-        return membership.distrusts(executor)
-                || (!membership.hasLost() || budget.coversAnyLoss()) && anotherIsCovered(group);
+        return (!membership.hasLost() || budget.coversAnyLoss()) && anotherIsCovered(group);
     }
 
     private boolean anotherIsCovered(FetchGroup group) {
         Set<String> executors = cluster.executors();
         return executors.size() >= SAFE_EXECUTORS
-                && budget.covers(
-                        Collections.min(executors, Comparator.comparingLong(budget.accounting()::exposure)), group);
+                && executors.stream().anyMatch(other -> mayFetch(other) && budget.covers(other, group));
+    }
+
+    /**
+     * A task that has begun cannot move, and the last one to end must take all that is left. So an executor that may be
+     * the lost machine come back begins only if it could be lost with all of that.
+     */
+    private boolean mayFetch(String executor) {
+        return !membership.distrusts(executor) || budget.coversTheRest(executor);
     }
 
     private boolean isFreshAndFit(String executor) {

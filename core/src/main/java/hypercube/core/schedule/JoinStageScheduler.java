@@ -30,9 +30,6 @@ import java.util.Set;
  * <p>The {@link SliceAssigner} chooses which slice comes next.
  */
 public final class JoinStageScheduler {
-    /** Bounds the cells that executors keep until the query ends, and so the disk that those take. */
-    public static final int MOST_KEPT_CELLS = 16;
-
     private static final long REAP_EVERY_MILLIS = 50;
 
     /** A join that has had no task for this long is no longer being read. */
@@ -51,6 +48,9 @@ public final class JoinStageScheduler {
          * Those of the tasks that the host no longer counts as running, and whose output it will therefore not take.
          */
         Set<Long> ended(Collection<Long> tasks);
+
+        /** Whether tasks have taken all of the executor's slots. */
+        boolean isFull(String executor);
 
         /** Whether idle tasks may keep their slots, so that they can take over at once after a loss. */
         boolean hasSlotsToSpare();
@@ -173,7 +173,8 @@ public final class JoinStageScheduler {
         finishSlice(state);
         if (partition.committed != null) {
             // While a duplicate waited, the first attempt finished. The host will ask again only if it must.
-            return state.duplicate ? partitions.decline(state) : assigner.repeat(state, partition, held);
+            boolean isNeedless = state.duplicate && partition.committer.execution() == attempt.execution();
+            return isNeedless ? partitions.decline(state) : assigner.repeat(state, partition, held);
         }
         if (partition.owner != null && partition.owner != state) {
             if (!stoppedEarly.contains(partition.owner)) {

@@ -14,8 +14,7 @@ final class OutputPartition {
     /** The attempt whose output stands, as far as is known here. */
     TaskAttempt committer;
 
-    /** When its attempts began to decline, or 0. */
-    long decliningMillis;
+    final DeclineTimer declines = new DeclineTimer();
 
     /** The fetch groups of the committed slices. */
     Stream<FetchGroup> groups() {

@@ -12,12 +12,6 @@ import java.util.Set;
  * of being started on a better executor.
  */
 final class OutputPartitionTracker {
-    /**
-     * Waiting for the right executor costs time, but taking the wrong one may exhaust the retry budget and fail the
-     * query. So this limit is long, and only serves to prevent a deadlock.
-     */
-    private static final long DECLINE_TIMEOUT_MILLIS = 600_000;
-
     private final JoinStageScheduler.ClusterView cluster;
     private final OutputPartition[] partitions;
     private final Map<TaskAttempt, TaskAttemptState> attempts = new HashMap<>();
@@ -82,7 +76,7 @@ final class OutputPartitionTracker {
     }
 
     void recordAssignment(TaskAttemptState state, AssignedSlice next) {
-        of(state.attempt).decliningMillis = 0;
+        of(state.attempt).declines.reset();
         state.fetching = state.lastGroup() != next.group();
         state.taken.add(next);
         state.sinceMillis = cluster.millis();
@@ -91,12 +85,9 @@ final class OutputPartitionTracker {
 
     /** Whether the attempt may give its slot back, so that the partition waits for a slot on the right executor. */
     boolean mayDecline(TaskAttemptState state) {
-        if (tasksWithWork.contains(state.attempt.task())) {
-            return false;
-        }
-        OutputPartition partition = of(state.attempt);
-        partition.decliningMillis = partition.decliningMillis == 0 ? cluster.millis() : partition.decliningMillis;
-        return cluster.millis() - partition.decliningMillis < DECLINE_TIMEOUT_MILLIS;
+        DeclineTimer timer = of(state.attempt).declines;
+        return !tasksWithWork.contains(state.attempt.task())
+                && timer.allows(state.executor(), cluster.executors(), cluster::isFull, cluster.millis());
     }
 
     SchedulerReply decline(TaskAttemptState state) {

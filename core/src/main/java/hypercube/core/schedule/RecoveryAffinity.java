@@ -53,6 +53,10 @@ final class RecoveryAffinity {
         if (rows == 0 || orphaned && rows <= affordable) {
             return false;
         }
+        String committer = partition.committer.executor();
+        if (!orphaned && groups.stream().allMatch(group -> group.holders.contains(committer))) {
+            return !committer.equals(state.executor());
+        }
         Optional<String> required = groups.stream()
                 .flatMap(group -> holder(group, state).stream())
                 .findFirst()

@@ -15,9 +15,6 @@ record RetryBudget(
     /** The same, together with what a loss has cost. The rest is left for further losses. */
     private static final double SPARE_AFTER_LOSS = 0.3;
 
-    /** One machine that is cut off can cost this many executors' outputs: its own twice, and one that it accuses. */
-    private static final int OUTPUTS_IN_DOUBT = 3;
-
     /** Cutting a cell for a handful of survivors fetches it about this many more times. */
     private static final int SHARING_COPIES = 3;
 
@@ -66,18 +63,13 @@ record RetryBudget(
         return costOfLosing(accounting.exposure(executor) + group.rows()) <= rows();
     }
 
-    boolean coversAnyLoss() {
-        return beyondCover() >= 0;
+    /** The same, after it has fetched every group that waits. */
+    boolean coversTheRest(String executor) {
+        return costOfLosing(accounting.exposure(executor) + groups.owedRows()) <= afterOrphans();
     }
 
-    /**
-     * Whether its executor should hold on to the group until the query ends. The host may ask for a living executor's
-     * output again, because another executor reported that it could not reach it. Making that output again must then
-     * fetch no row.
-     */
-    boolean isWorthKeeping(FetchGroup group) {
-        return JoinStageScheduler.MOST_KEPT_CELLS * groups.cellRows()[group.cell] > accounting.estimate()
-                && OUTPUTS_IN_DOUBT * accounting.mostAtStake() > rows();
+    boolean coversAnyLoss() {
+        return beyondCover() >= 0;
     }
 
     private long costOfLosing(long exposure) {

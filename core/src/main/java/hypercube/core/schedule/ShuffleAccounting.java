@@ -14,7 +14,6 @@ final class ShuffleAccounting {
     private static final double PROMISE = 1.5;
 
     private final long plannedRows;
-    private final long unavoidableExposure;
     private final double breakableShare;
     private final long estimate;
     private final Map<String, Long> byExecutor = new HashMap<>();
@@ -28,7 +27,6 @@ final class ShuffleAccounting {
      */
     ShuffleAccounting(long plannedRows, long unavoidableExposure, double breakableShare) {
         this.plannedRows = plannedRows;
-        this.unavoidableExposure = unavoidableExposure;
         this.breakableShare = breakableShare;
         long withLoss = plannedRows + costOfLosing(unavoidableExposure, plannedRows);
         this.estimate = Math.max(plannedRows, (long) Math.ceil(withLoss / PROMISE));
@@ -64,11 +62,6 @@ final class ShuffleAccounting {
 
     long largestExposure() {
         return byExecutor.values().stream().mapToLong(some -> some).max().orElse(0);
-    }
-
-    /** The most rows that one executor holds, or may come to hold. */
-    long mostAtStake() {
-        return Math.max(unavoidableExposure, largestExposure());
     }
 
     /**

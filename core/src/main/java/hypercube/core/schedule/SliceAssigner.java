@@ -10,6 +10,9 @@ import java.util.Set;
 /**
  * Chooses an attempt's next slice, and charges what that fetches to the {@link ShuffleAccounting}. It may also tell the
  * attempt to decline, so that it is started on another executor.
+ *
+ * <p>On a cluster, executors keep their groups until the query ends. The host may ask for any number of living
+ * executors' outputs again, because one that was cut off could not reach them. Making those again must fetch no row.
  */
 final class SliceAssigner {
     /** A wave of cells is the last if it has work for at most one attempt in this many. */
@@ -92,7 +95,7 @@ final class SliceAssigner {
                         .formatted(state.executor(), group.cell));
             }
         }
-        return grant(state, next, held, !askedAgain);
+        return grant(state, next, held, cluster.outlivesAnExecutor() || !askedAgain);
     }
 
     /**
@@ -168,8 +171,7 @@ final class SliceAssigner {
     }
 
     private SchedulerReply take(TaskAttemptState state, FetchGroup group, Set<Integer> held) {
-        boolean keep = group.fetched && affinity.isRecoveryExecutor(state)
-                || cluster.outlivesAnExecutor() && budget.isWorthKeeping(group);
+        boolean keep = cluster.outlivesAnExecutor() || group.fetched && affinity.isRecoveryExecutor(state);
         SchedulerReply answer = grant(state, new AssignedSlice(group, group.waiting.peek()), held, keep);
         if (answer instanceof SchedulerReply.Work) {
             group.waiting.remove();

@@ -14,9 +14,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /** A local file for the blocks of a cell that memory cannot hold. It uses no channel, which an interrupt would close. */
 final class SpillFile implements AutoCloseable {
     private final Path path;
-    private final RandomAccessFile file;
     /** Each has its own position, so that threads need not take turns. */
     private final Queue<RandomAccessFile> idleReaders = new ConcurrentLinkedQueue<>();
+
+    /** Null while the file rests. */
+    private RandomAccessFile file;
 
     private long length;
 
@@ -32,6 +34,7 @@ final class SpillFile implements AutoCloseable {
     /** Returns where the bytes begin. */
     synchronized long append(byte[] bytes) {
         try {
+            file = file == null ? new RandomAccessFile(path.toFile(), "rw") : file;
             file.seek(length);
             file.write(bytes);
             length += bytes.length;
@@ -64,13 +67,25 @@ final class SpillFile implements AutoCloseable {
         return ByteBuffer.wrap(bytes);
     }
 
-    @Override
-    public synchronized void close() {
+    /** Closes its handles until it is used again, since an executor may keep thousands of cells. */
+    synchronized void rest() {
         try {
-            file.close();
-            for (RandomAccessFile reader : idleReaders) {
+            if (file != null) {
+                file.close();
+                file = null;
+            }
+            for (RandomAccessFile reader; (reader = idleReaders.poll()) != null; ) {
                 reader.close();
             }
+        } catch (IOException failure) {
+            throw failed("close", failure);
+        }
+    }
+
+    @Override
+    public synchronized void close() {
+        rest();
+        try {
             Files.deleteIfExists(path);
         } catch (IOException failure) {
             throw failed("remove", failure);

@@ -142,6 +142,7 @@ public final class TileBuffer implements AutoCloseable {
         rest();
         spill();
         releasePacked();
+        spillFile.rest();
     }
 
     /** Moves the packed tiles to disk, unless they are there. Returns whether it did. */

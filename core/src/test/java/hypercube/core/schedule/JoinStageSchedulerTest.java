@@ -197,19 +197,27 @@ class JoinStageSchedulerTest {
         assertTrue(struck.contains("flap"));
     }
 
-    /** Groups are kept for this only where they are few. */
     @Test
     void norWhenItIsOnlySuspectedAndAccusesAnother() {
         each(round -> {
             round.run();
-            long[] cells = round.host.scheduler.cellRows();
-            if (Arrays.stream(cells).allMatch(rows -> rows == 0 || 16 * rows > round.host.scheduler.estimatedRows())) {
-                note("accusation", true);
-                round.host.accuse(round.workMillis);
-                round.runUnexhausted();
-            }
+            note("accusation", true);
+            round.host.accuse(round.workMillis);
+            round.runUnexhausted();
         });
         assertTrue(struck.contains("accusation"));
+    }
+
+    /** So it goes for a join that feeds another, whose tasks report each map output that they cannot reach. */
+    @Test
+    void norWhenItAccusesEveryOther() {
+        each(round -> {
+            round.run();
+            long fetched = round.host.fetchedRows;
+            round.host.accuseAll();
+            round.runUnexhausted();
+            assertEquals(fetched, round.host.fetchedRows);
+        });
     }
 
     @Test

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import hypercube.core.tile.WordHash;
-import hypercube.testing.KnownIssue;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -26,7 +25,6 @@ class OneLostMachineTest {
             .toList();
 
     @Test
-    @KnownIssue(name = "accusation-with-small-cells", failsWith = "exhausted their retry budget")
     void whenItAccusesAnotherAndCellsAreSmall() {
         assertNoneIsExhausted(host -> {
             host.run();
@@ -35,7 +33,6 @@ class OneLostMachineTest {
     }
 
     @Test
-    @KnownIssue(name = "loss-after-a-long-wait", failsWith = "exhausted their retry budget")
     void whenOtherQueriesHoldSlotsForOverTenMinutes() {
         assertNoneIsExhausted(host -> {
             host.crowd(2_400_000);
@@ -46,7 +43,6 @@ class OneLostMachineTest {
 
     /** Few orders of events lead here. These seeds, which a search found, give one of them on three machines. */
     @Test
-    @KnownIssue(name = "machine-lost-twice", failsWith = "The retry budget is exhausted")
     void whenItComesBackAndIsLostAgain() {
         var shuffle = Shuffle.draw(new Random(WordHash.route(34))).orElseThrow();
         var random = new Random(WordHash.route(103234));

@@ -77,6 +77,7 @@ final class Simulation implements JoinStageScheduler.ClusterView {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::millis).thenComparingLong(Event::serial));
     private long now = 1;
+    private long hangsAtMillis = HANG_MILLIS;
     private long serials;
     private long execution;
 
@@ -109,7 +110,7 @@ final class Simulation implements JoinStageScheduler.ClusterView {
             Event next = events.remove();
             now = next.millis;
             next.action.run();
-            if (now > HANG_MILLIS) {
+            if (now > hangsAtMillis) {
                 throw new AssertionError("The round hangs");
             }
         }
@@ -203,6 +204,15 @@ final class Simulation implements JoinStageScheduler.ClusterView {
         run();
     }
 
+    /** The host discards every finished output, since a machine that was cut off could reach none of them. */
+    void accuseAll() {
+        // The whole round is joined a second time.
+        hangsAtMillis = now + HANG_MILLIS;
+        accepted.clear();
+        events.clear();
+        run();
+    }
+
     boolean failAttempt() {
         return any(running.values()).map(task -> task.doomed = true).isPresent();
     }
@@ -250,6 +260,13 @@ final class Simulation implements JoinStageScheduler.ClusterView {
     @Override
     public Set<Long> ended(Collection<Long> tasks) {
         return tasks.stream().filter(task -> !running.containsKey(task)).collect(toSet());
+    }
+
+    @Override
+    public boolean isFull(String executor) {
+        return machines.stream()
+                .anyMatch(machine ->
+                        machine.name.equals(executor) && (machine.freeSlots == 0 || now < machine.busyUntilMillis));
     }
 
     @Override

@@ -85,7 +85,7 @@ private[spark] final class SingleCellBlock private[batch] (
       totals: Option[GroupedOutput],
       listener: QueryListener): () => RDD[InternalRow] = {
     val estimate = dryRun(session, scope, conf)
-    val ledger = new SingleCellLedger(estimate, survivors.service, mayBeLost)
+    val ledger = new SingleCellLedger(estimate, survivors.service, mayBeLost, runtime.scheduler)
     runtime.open(account.ledger, ledger)
     listener.follow(progress)
     progress.estimated(estimate, Some(ledger))

@@ -85,6 +85,7 @@ private final class SingleCellJoinRdd(
   override protected def getPartitions: Array[Partition] = Array(SingleCellJoinRdd.Cell(inputs.map(_.partitions.head)))
 
   override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] = {
+    unreduced.declineIfUnsafe(task)
     if (unreduced.rows > 0) unreduced.charge(task)
     val partitions = partition.asInstanceOf[SingleCellJoinRdd.Cell].inputs
     join.run(inputs.zip(partitions).map { case (input, own) => input.iterator(own, task) }, task)

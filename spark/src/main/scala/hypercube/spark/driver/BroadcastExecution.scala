@@ -5,9 +5,9 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.plan.EstimateBuilder
 import hypercube.core.report.JoinEstimate
-import hypercube.spark.executor.{DriverRequest, ExecutorRuntime}
+import hypercube.spark.executor.{DriverRequest, ExecutorRuntime, TaskPlace}
 import hypercube.spark.recognise.{BroadcastBlock, BroadcastPlanner, CountedScan, Repeatability, RowBound}
-import org.apache.spark.{Partition, SparkEnv, TaskContext}
+import org.apache.spark.{Partition, TaskContext}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow
@@ -113,7 +113,7 @@ private[spark] object BroadcastExecution {
     override protected def getPartitions: Array[Partition] = firstParent[InternalRow].partitions
 
     override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] = {
-      val request = DriverRequest.ChargeBroadcast(SparkEnv.get.executorId, task.stageId(), task.taskAttemptId())
+      val request = DriverRequest.ChargeBroadcast(TaskPlace.of(task))
       if (!ExecutorRuntime.here.ask[Boolean](account, request)) SparkSchedulerState.decline(task)
       firstParent[InternalRow].iterator(partition, task)
     }

@@ -23,14 +23,15 @@ private[spark] final class BroadcastLedger(
     extends RequestHandler
     with JoinLedger {
   private val holders = mutable.Set.empty[String]
+  private val redirector = new TaskRedirector(scheduler)
 
   override def answer(request: DriverRequest): Any = request match {
-    case DriverRequest.ChargeBroadcast(executor, stage, task) =>
-      if (charge(executor)) true
-      else if (scheduler.executors.exists(synchronized(holders.toSet))) {
-        scheduler.holdBack(stage, task)
-        false
-      } else {
+    case DriverRequest.ChargeBroadcast(task) =>
+      if (charge(task.executor)) {
+        redirector.accepted()
+        true
+      } else if (redirector.redirect(task, synchronized(holders.toSet))) false
+      else {
         val reason = "Copying the join's small inputs to one more executor would shuffle over 1.5 times the estimate"
         FailureReply(MessageSerializer.write(new RetryBudgetExhaustedException(reason)))
       }

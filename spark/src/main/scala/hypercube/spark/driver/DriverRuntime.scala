@@ -50,8 +50,30 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
    * slot free for a while is left out.
    */
   def greetExecutors(): Map[String, Long] = {
+    greet(scheduler.locations.transform((_, place) => place._2))
+    executorMemory
+  }
+
+  /**
+   * Deletes one of Spark's shuffles. After a failed fetch, Spark forgets a living executor's block manager until its next
+   * heartbeat, and would leave its files there for good. So each executor is also told directly.
+   */
+  def removeShuffle(id: Int): Unit = {
+    val forgotten = scheduler.executors -- scheduler.locations.keys
+    try {
+      greet(
+        forgotten
+          .intersect(scheduler.executors)
+          .map(executor => executor -> scheduler.locationOf("unknown", executor))
+          .toMap)
+      askAll(ExecutorCommand.RemoveShuffle(id), DriverRuntime.LongestRemoval)
+    } finally scheduler.removeShuffle(id)
+  }
+
+  /** @param places by executor, its preferred location */
+  private def greet(places: => Map[String, String]): Unit = {
     val giveUp = DriverRuntime.LongestGreeting.fromNow
-    def strangers = scheduler.locations.collect { case (id, (_, place)) if !executorMemory.contains(id) => place }.toSeq
+    def strangers = (places -- executorMemory.keys).values.toSeq
     while (strangers.nonEmpty && giveUp.hasTimeLeft()) {
       val greetings = context.makeRDD(strangers.map(place => place -> Seq(place)))
       val job = QueryScopes.of(context).outside {
@@ -61,7 +83,6 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
       catch { case _: TimeoutException => }
       finally job.cancel()
     }
-    executorMemory
   }
 
   def isSlow(executor: String): Boolean = slowExecutors.has(executor)
@@ -115,6 +136,7 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
 
 private[spark] object DriverRuntime {
   private val LongestGreeting = 5.seconds
+  private val LongestRemoval = 5.seconds
   private val greet: Iterator[String] => Unit = _ => ExecutorRuntime.here
   private var current: Option[DriverRuntime] = None
 

@@ -22,7 +22,7 @@ private final class JoinRdd(
   override protected def getPartitions: Array[Partition] = Array.tabulate(partitionCount)(JoinRdd.JoinPartition)
 
   override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] =
-    new JoinTask(descriptor, firstParent[ColumnarRows], partition.index, task)
+    JoinTask.rows(descriptor, firstParent[ColumnarRows], partition.index, task)
 }
 
 private object JoinRdd {

@@ -30,22 +30,24 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
     val slices =
       conf.slices.getOrElse(math.min(worthwhile, Room.SlicesPerPartition * math.max(partitionCount, cells)) / cells)
     val lingers = capacity.machines > 1 && worthwhile > 4 * slots
+    val hasLongFetches = totals.rows.values.sum > Room.AtOnceRows * capacity.machines ||
+      totals.bytes.values.sum > Room.AtOnceBytes * capacity.machines
     val options = new SchedulingOptions(
       math.max(1, slices),
       math.max(partitionCount, conf.slices.fold(1)(math.min(slots, _))),
       capacity.machines,
-      if (totals.rows.values.sum > Room.AtOnceRows * capacity.machines) 1.0 / capacity.machines else 0
+      if (hasLongFetches) 1.0 / capacity.machines else 0
     )
     new JoinStageScheduler(plan, totals, options, new Room.Cluster(runtime, lingers, hasRunConcurrently))
   }
 
   /**
-   * What cells may put on disk for each byte of the tiles. Few cells are all kept there, in case an output is lost. Of
-   * many that are too large for memory, each slot has one at a time.
+   * What cells may put on disk for each byte of the tiles. On a cluster they are all kept there, in case an output is
+   * lost. Otherwise each slot has one at a time, if they are too large for memory.
    */
   def spilledPerTileByte(plan: GridPlan, capacity: ClusterCapacity): Double = {
     val cells = plan.grid.cells.size
-    val areKept = !runtime.context.isLocal && cells <= JoinStageScheduler.MOST_KEPT_CELLS
+    val areKept = !runtime.context.isLocal
     val spilled =
       if (areKept) cells else if (plan.outOfCoreSlices > 0) cells.min(capacity.machines * capacity.cores) else 0
     plan.copies * spilled / cells
@@ -63,14 +65,16 @@ private object Room {
 
   private val SlicesPerPartition = 6
 
-  /** A mapper with fewer rows has one segment, which is asked for all at once. */
+  /** A mapper with less has one segment. Its loss wastes nothing, since a cell keeps each run of tiles that has come. */
   private val AtOnceRows = 1000000L
+  private val AtOnceBytes = 24L << 20
 
   private final class Cluster(runtime: DriverRuntime, lingers: Boolean, concurrent: () => Boolean)
       extends JoinStageScheduler.ClusterView {
     override def millis: Long = System.nanoTime / 1000000 + Cluster.Epoch
     override def executors: java.util.Set[String] = runtime.scheduler.executors.asJava
     override def outlivesAnExecutor: Boolean = !runtime.context.isLocal
+    override def isFull(executor: String): Boolean = runtime.scheduler.isFull(executor)
     override def hasSlotsToSpare: Boolean = lingers && runtime.traffic.size == 1
     override def hasRunConcurrently: Boolean = concurrent()
     override def isSlow(executor: String): Boolean = runtime.slowExecutors.has(executor)

@@ -32,6 +32,11 @@ private final class TaskRequestHandler(
 
   /** The splits that are being mapped again, with the task that does it. */
   private val remapping = mutable.Map.empty[Int, Long]
+
+  /** The lost splits whose task ended before it had mapped them. */
+  private val abandoned = mutable.SortedSet.empty[Int]
+
+  /** How often each split has been mapped again to the end. Spark limits the attempts that fail. */
   private val remaps = mutable.Map.empty[Int, Int].withDefaultValue(0)
   private var checkedNanos = System.nanoTime
 
@@ -45,14 +50,16 @@ private final class TaskRequestHandler(
   @volatile private var exhaustion: Option[SchedulerReply.Exhausted] = None
 
   override def answer(request: DriverRequest): Any = request match {
-    case DriverRequest.NextSlices(attempt, stage, held, most, fetchMillis) =>
+    case DriverRequest.NextSlices(attempt, held, most, fetchMillis) =>
       exhaustion.getOrElse[SchedulerReply](joinScheduler.claim(attempt, held.map(Int.box).toSet.asJava)) match {
         case exhausted: SchedulerReply.Exhausted =>
           exhaustion = Some(exhausted)
           refuse(exhausted.reason)
         case answer =>
           val leavesWork = answer.isInstanceOf[SchedulerReply.Done] && joinScheduler.hasUnattendedWork
-          if (leavesWork || answer.isInstanceOf[SchedulerReply.Decline]) scheduler.holdBack(stage, attempt.task)
+          if (leavesWork || answer.isInstanceOf[SchedulerReply.Decline]) {
+            scheduler.holdBack(attempt.task, scheduler.executors - attempt.executor)
+          }
           onClaim(fetchMillis)
           val isWork = answer.isInstanceOf[SchedulerReply.Work]
           Assignment(answer, if (isWork) joinScheduler.extend(attempt, most - 1).asScala.toArray else Array.empty)
@@ -66,6 +73,7 @@ private final class TaskRequestHandler(
       if (joinScheduler.refetch(executor, rows, bytes)) ()
       else refuse("Fetching damaged or broken-off blocks again would shuffle more than 1.5 times the estimate")
     case locate: DriverRequest.Locate => this.locate(locate)
+    case DriverRequest.AdoptSplit(task) => adopt(task)
     case DriverRequest.Remapped(again) => replace(again)
     case other => throw new IllegalArgumentException(s"$other is not for a round")
   }
@@ -78,6 +86,7 @@ private final class TaskRequestHandler(
     synchronized {
       lose(_ => true)
       remaps.clear()
+      abandoned.clear()
     }
   }
 
@@ -96,20 +105,36 @@ private final class TaskRequestHandler(
         joinScheduler.note(
           s"Executor $executor is lost, and its ${gone.map(_.splits.length).sum} splits are mapped again")
       }
-      val ended = scheduler.ended(remapping.values)
-      remapping.filterInPlace((_, task) => !ended(task))
+      findAbandoned()
     }
     request.wanted.and(lost)
-    val remap = request.wanted.stream.toArray.find(!remapping.contains(_)).map { split =>
-      remaps(split) += 1
-      if (remaps(split) > TaskRequestHandler.MaxRemaps) {
-        val reason = s"The output of split $split was lost ${remaps(split)} times. Run the query again."
-        throw new JoinException(JoinException.Code.WORKERS_LOST, reason)
-      }
-      remapping(split) = request.task
-      RemapCommand(split, MessageSerializer.write(partitions(split)), MessageSerializer.write(scanTask))
-    }
+    val remap = request.wanted.stream.toArray.find(!remapping.contains(_)).map(assign(_, request.task))
     MapOutputLocations(version, Option.when(version != request.version)(outputs), remap)
+  }
+
+  /**
+   * A split may be another join's output, which only one executor can afford to make again. That join declines the task
+   * elsewhere, and the right executor may have no need of the split. So whichever task is started again takes it on.
+   */
+  private def adopt(task: Long): Option[RemapCommand] = synchronized {
+    findAbandoned()
+    abandoned.headOption.map(assign(_, task))
+  }
+
+  private def findAbandoned(): Unit = {
+    val ended = scheduler.ended(remapping.values)
+    abandoned ++= remapping.collect { case (split, task) if ended(task) => split }
+    remapping --= abandoned
+  }
+
+  private def assign(split: Int, task: Long): RemapCommand = {
+    if (remaps(split) >= TaskRequestHandler.MaxRemaps) {
+      val reason = s"The output of split $split was lost ${remaps(split) + 1} times. Run the query again."
+      throw new JoinException(JoinException.Code.WORKERS_LOST, reason)
+    }
+    abandoned -= split
+    remapping(split) = task
+    RemapCommand(split, MessageSerializer.write(partitions(split)), MessageSerializer.write(scanTask))
   }
 
   private def replace(again: MapPassResult): Unit = synchronized {
@@ -120,6 +145,8 @@ private final class TaskRequestHandler(
     if (lost.get(split)) {
       lost.clear(split)
       remapping -= split
+      abandoned -= split
+      remaps(split) += 1
       outputs ++= again.outputs
       version += 1
     }

@@ -59,12 +59,12 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
    * Asks for up to `most` slices, leaves the fetch group of the last, and enters that of the next. It is all one step, so
    * that the driver always knows what is held here, and its count of shuffled rows is exact.
    */
-  private[executor] def claim(attempt: TaskAttempt, stage: Int, last: Option[Int], most: Int, fetchMillis: Long)(
+  private[executor] def claim(attempt: TaskAttempt, last: Option[Int], most: Int, fetchMillis: Long)(
       open: FetchManifest => TileFetcher): (Assignment, Option[TileFetcher]) =
     synchronized {
       val answer =
         runtime
-          .ask[Assignment](id, DriverRequest.NextSlices(attempt, stage, heldGroups.keys.toArray, most, fetchMillis))
+          .ask[Assignment](id, DriverRequest.NextSlices(attempt, heldGroups.keys.toArray, most, fetchMillis))
       val next = PartialFunction.condOpt(answer.reply) { case work: SchedulerReply.Work =>
         val held = heldGroups.getOrElseUpdate(work.group, new HeldGroup(open(work.manifest)))
         held.users += 1

@@ -90,6 +90,8 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     case ExecutorCommand.Drop(id) =>
       val dropped = rounds.remove(id)
       Future { dropped.foreach(_.drop()); Array.emptyByteArray }(waitingThreads)
+    case ExecutorCommand.RemoveShuffle(id) =>
+      Future { files.removeAll(id); Array.emptyByteArray }(waitingThreads)
     case ExecutorCommand.ForLayout(generation, own) => layouts.handle(generation, own)
     case ExecutorCommand.MeasureDisk => Future(MessageSerializer.write(storage.freeSpace))(waitingThreads)
   }

@@ -8,7 +8,7 @@ import hypercube.core.join.{JoinOrder, TrieIndex}
 import hypercube.core.query.JoinQuery
 import hypercube.core.schedule.{RunPacer, SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.{FetchManifest, TileBuffer, TileSchema}
-import hypercube.core.tile.ColumnarRows
+import hypercube.core.tile.{ColumnarRows, WordHash}
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.recognise.{GroupedOutput, TupleExpressions}
 import org.apache.spark.{Partition, TaskContext}
@@ -42,18 +42,22 @@ final case class JoinTaskDescriptor(
     aloneFor: FiniteDuration,
     settings: SessionSettings)
 
-/** One task of the join: the tuples of whichever slices the scheduler gives it, one run after another. */
-final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], index: Int, task: TaskContext)
+/**
+ * One task of the join: the tuples of whichever slices the scheduler gives it, one run after another.
+ *
+ * @param reader who reads the output, as [[JoinTask.reader]] gives it
+ */
+final class JoinTask private (
+    descriptor: JoinTaskDescriptor,
+    scan: RDD[ColumnarRows],
+    index: Int,
+    task: TaskContext,
+    reader: Long)
     extends Iterator[InternalRow] {
   private val runtime = ExecutorRuntime.here
   private val round = runtime.round(descriptor.round)
   private val attempt =
-    new TaskAttempt(
-      index,
-      task.taskAttemptId(),
-      round.server.executor,
-      JoinTask.reader(task, descriptor.execution),
-      runtime.serials.incrementAndGet())
+    new TaskAttempt(index, task.taskAttemptId(), round.server.executor, reader, runtime.serials.incrementAndGet())
 
   private val joiner = new ParallelSliceJoiner(
     descriptor,
@@ -66,6 +70,7 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
   private var rows: Iterator[InternalRow] = Iterator.empty
   private var fetchMillis = 0L
   private var done = false
+  private var mayAdopt = task.attemptNumber() > 0
   private var failure: Option[Throwable] = None
 
   task.addTaskFailureListener((_, cause) => failure = Some(cause))
@@ -73,6 +78,7 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
 
   override def hasNext: Boolean = {
     SparkSchedulerState.stopIfKilled(task)
+    while (mayAdopt) adoptSplit()
     while (!done && !rows.hasNext) nextRun()
     !done
   }
@@ -84,7 +90,7 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
     SparkSchedulerState.stopIfKilled(task)
     runtime.yieldToPasses()
     val most = math.max(pace.nextLength(System.nanoTime), 1 + joiner.idleCores)
-    val (assignment, fetcher) = round.claim(attempt, task.stageId(), group, most, fetchMillis)(open)
+    val (assignment, fetcher) = round.claim(attempt, group, most, fetchMillis)(open)
     fetchMillis = 0
     moveTo(PartialFunction.condOpt(assignment.reply) { case work: SchedulerReply.Work => work.group })
     assignment.reply match {
@@ -114,6 +120,10 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
         () => runtime.storage.scratchFile())
     new TileFetcher(buffer, runtime, round, descriptor.splits, manifest.bytes.toDouble / descriptor.mappedBytes)
   }
+
+  private def adoptSplit(): Unit = runtime
+    .ask[Option[RemapCommand]](round.id, DriverRequest.AdoptSplit(task.taskAttemptId()))
+    .fold { mayAdopt = false }(remap)
 
   private def remap(command: RemapCommand): Unit = descriptor.settings.applyTo {
     val passResult =
@@ -152,16 +162,31 @@ final class JoinTask(descriptor: JoinTaskDescriptor, scan: RDD[ColumnarRows], in
   }
 }
 
-private object JoinTask {
+private[spark] object JoinTask {
+
+  /** The rows of one partition. A program that has the join's RDD may ask for them several times in one task. */
+  def rows(
+      descriptor: JoinTaskDescriptor,
+      scan: RDD[ColumnarRows],
+      index: Int,
+      task: TaskContext): Iterator[InternalRow] = {
+    val first = reader(task, descriptor.execution)
+    if (isOf(descriptor.execution, task)) new JoinTask(descriptor, scan, index, task, first)
+    else {
+      JoinReaders.open(task, descriptor.round, index) { earlierReads =>
+        new JoinTask(descriptor, scan, index, task, WordHash.route(first) + earlierReads)
+      }
+    }
+  }
 
   /**
    * Identifies who reads the output, and is equal for a task and any task that redoes it. The round's own query reads
    * each partition once, though it may recompute a lost output under a new stage. Any other program may read one
-   * partition from several of its own, and each of those counts as a new reader.
+   * partition from several stages and from several partitions of each, and each of those counts as a new reader.
    */
-  def reader(task: TaskContext, own: Option[String]): Long = {
-    val execution = Option(task.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
-    val partition = if (execution.isDefined && execution == own) 0 else task.partitionId()
-    (execution.fold(-1L - task.stageId())(_.toLong) << 32) + partition
-  }
+  def reader(task: TaskContext, own: Option[String]): Long =
+    if (isOf(own, task)) 0 else ((-1L - task.stageId()) << 32) + task.partitionId()
+
+  private def isOf(execution: Option[String], task: TaskContext): Boolean =
+    execution.contains(task.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
 }

@@ -7,10 +7,18 @@ import scala.util.Using
 
 import hypercube.core.schedule.{SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.Slice
+import org.apache.spark.{SparkEnv, TaskContext}
 import org.apache.spark.sql.hypercube.ShuffleServer
 
-/** What a mapper wrote for some splits. A cell takes all of it or none. */
+/** What a mapper wrote for some splits. Of each run of tiles, a cell takes all or nothing. */
 final case class MapOutput(id: String, splits: Array[Int], server: ShuffleServer, segments: Array[Long], bytes: Long)
+
+/** A running task of Spark's. */
+final case class TaskPlace(executor: String, id: Long)
+
+object TaskPlace {
+  def of(task: TaskContext): TaskPlace = TaskPlace(SparkEnv.get.executorId, task.taskAttemptId())
+}
 
 /** What an executor asks of the driver. */
 sealed trait DriverRequest extends Serializable
@@ -21,7 +29,7 @@ object DriverRequest {
    * Asks the join's scheduler for up to `most` slices, and is answered by an [[Assignment]]. `fetchMillis` is how long
    * the attempt's last slices waited for their tiles.
    */
-  final case class NextSlices(attempt: TaskAttempt, stage: Int, held: Array[Int], most: Int, fetchMillis: Long)
+  final case class NextSlices(attempt: TaskAttempt, held: Array[Int], most: Int, fetchMillis: Long)
       extends DriverRequest
 
   /** Asks for a fresh copy of the [[JoinTaskDescriptor]]. */
@@ -40,6 +48,9 @@ object DriverRequest {
    * @param wanted splits that the task is willing to map again
    */
   final case class Locate(task: Long, version: Int, lost: Map[String, String], wanted: BitSet) extends DriverRequest
+
+  /** Answered with a [[RemapCommand]] for a split that another task began to map again and did not finish, or with None. */
+  final case class AdoptSplit(task: Long) extends DriverRequest
   final case class Remapped(mapped: MapPassResult) extends DriverRequest
 
   /** A member's exchange has failed. `cutOff` has the two ends of the link that did, if one did. */
@@ -57,11 +68,14 @@ object DriverRequest {
 
   /** Asks leave to fetch an atom's rows for a single cell. A task and any task that redoes it are the same reader. */
   final case class ChargeSurvivors(rows: Long, reader: Long) extends DriverRequest
+
+  /** Comes before a task fetches anything for a single cell. Answered with whether it may run on its executor. */
+  final case class PlaceCell(task: TaskPlace, reader: Long) extends DriverRequest
   final case class CellFetched(bytes: Long) extends DriverRequest
   final case class CellFailed(reader: Long, cause: Array[Byte], isInTheData: Boolean) extends DriverRequest
 
   /** Asks leave for an executor to hold a broadcast block's small inputs. Answered with whether it may. */
-  final case class ChargeBroadcast(executor: String, stage: Int, task: Long) extends DriverRequest
+  final case class ChargeBroadcast(task: TaskPlace) extends DriverRequest
 
   /** Asks leave to send on the rows that a task has computed. Answered with a failure if they pass the query's limit. */
   final case class ChargeRows(partition: Int, rows: Long) extends DriverRequest
@@ -94,6 +108,9 @@ object ExecutorCommand {
 
   /** Stops the passes that were requested before it, and deletes the round's files. */
   final case class Drop(round: Int) extends ExecutorCommand
+
+  /** Deletes the files of one of Spark's own shuffles. */
+  final case class RemoveShuffle(shuffle: Int) extends ExecutorCommand
 
   final case class ForLayout(generation: Int, command: LayoutCommand) extends ExecutorCommand
 

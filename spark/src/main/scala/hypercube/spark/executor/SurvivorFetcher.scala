@@ -22,6 +22,12 @@ import org.apache.spark.sql.hypercube.{PeerAddress, SparkSchedulerState}
  */
 final case class CellAccount(ledger: Int, execution: Option[String], rows: Long) {
 
+  /** Ends the task if the cell's last affordable fetch had better go to another executor. */
+  def declineIfUnsafe(task: TaskContext): Unit = {
+    val request = DriverRequest.PlaceCell(TaskPlace.of(task), JoinTask.reader(task, execution))
+    if (!ExecutorRuntime.here.ask[Boolean](ledger, request)) SparkSchedulerState.decline(task)
+  }
+
   /** Throws if the cell cannot afford one more fetch. */
   def charge(task: TaskContext): Unit = {
     val runtime = ExecutorRuntime.here

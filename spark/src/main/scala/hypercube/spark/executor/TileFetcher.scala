@@ -9,6 +9,7 @@ import scala.util.{Failure, Success, Try}
 
 import hypercube.core.shuffle.TileBuffer
 import hypercube.core.tile.{CorruptBlockException, TileBlock}
+import hypercube.core.shuffle.FetchManifest.TileRange
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.hypercube.SparkSchedulerState
 
@@ -26,6 +27,9 @@ private final class TileFetcher(
     shareOfBytes: Double) {
   private val arrived = new BitSet
   private val underWay = new BitSet
+
+  /** By split, the runs of tiles that had come whole when the rest of its output was lost. */
+  private val keptRuns = mutable.Map.empty[Int, Set[TileRange]].withDefaultValue(Set.empty)
   private var verified = false
   @volatile private var corrupt = false
 
@@ -111,13 +115,21 @@ private final class TileFetcher(
 
   private final class Fetch(task: TaskContext, batch: Seq[MapOutput], bufferBytes: Int) {
     private final class Pending(val output: MapOutput) {
+      val runs: Map[TileRange, PendingRun] = {
+        val kept = TileFetcher.this.synchronized(keptRuns(output.splits(0)))
+        buffer.manifest.runs.asScala.filterNot(kept).map(_ -> new PendingRun(output.segments.length)).toMap
+      }
+      var pieces: Int = output.segments.length * runs.size
+    }
+
+    private final class PendingRun(var pieces: Int) {
       val blocks = new java.util.ArrayList[TileBlock]
-      var pieces: Int = output.segments.length * buffer.manifest.runs.size
       var bytes = 0L
     }
 
-    private val pending = mutable.Map.from(batch.map(output => output.id -> new Pending(output)))
-    private val pieces = new LinkedBlockingQueue[(MapOutput, Try[Array[Byte]])]
+    private val wanted = batch.map(new Pending(_))
+    private val pending = mutable.Map.from(wanted.map(open => open.output.id -> open))
+    private val pieces = new LinkedBlockingQueue[(Pending, TileRange, Try[Array[Byte]])]
 
     /** By server, the pieces that have been taken off the queue. */
     private val taken = batch.map(_.server -> new Semaphore(0)).toMap
@@ -125,59 +137,64 @@ private final class TileFetcher(
 
     def run(): Unit = try {
       pending.values.filter(_.pieces == 0).toSeq.foreach(commit)
-      val (local, remote) = batch.filter(_.segments.nonEmpty).partition(_.server == round.server)
-      remote.groupBy(_.server).values.foreach(outputs => runtime.waitingThreads.execute(() => requestPaced(outputs)))
+      val (local, remote) = wanted.filter(_.pieces > 0).partition(_.output.server == round.server)
+      remote.groupBy(_.output.server).values.foreach(some => runtime.waitingThreads.execute(() => requestPaced(some)))
       if (local.nonEmpty) request(segmentsOf(local))((receive _).tupled)
       while (pending.nonEmpty) {
         SparkSchedulerState.stopIfKilled(task)
         Option(pieces.poll(TileFetcher.SilenceMillis, TimeUnit.MILLISECONDS)).fold(giveUpOnLost()) {
-          case (output, piece) =>
-            receive(output, piece)
-            taken(output.server).release()
+          case (open, run, piece) =>
+            receive(open, run, piece)
+            taken(open.output.server).release()
         }
       }
     } finally over = true
 
-    private def segmentsOf(outputs: Seq[MapOutput]): Seq[(Long, MapOutput)] =
-      outputs.flatMap(output => output.segments.map(_ -> output))
+    private def segmentsOf(outputs: Seq[Pending]): Seq[(Long, Pending)] =
+      outputs.flatMap(open => open.output.segments.map(_ -> open))
 
     /** One output alone may be larger than memory, so its segments are asked for a few at a time. */
-    private def requestPaced(outputs: Seq[MapOutput]): Unit = {
+    private def requestPaced(outputs: Seq[Pending]): Unit = {
       val segments = segmentsOf(outputs)
-      val segmentBytes = 1 + outputs.map(_.bytes).sum * shareOfBytes / segments.size
+      val segmentBytes = 1 + outputs.map(_.output.bytes).sum * shareOfBytes / segments.size
+      val arrivals = taken(outputs.head.output.server)
       for (some <- segments.grouped(math.max(1, (bufferBytes / segmentBytes).toInt)) if !over) {
         request(some)(pieces.put)
-        val asked = some.size * buffer.manifest.runs.size
-        while (!over && !taken(outputs.head.server).tryAcquire(asked, TileFetcher.PollMillis, TimeUnit.MILLISECONDS)) {}
+        val asked = some.map(_._2.runs.size).sum
+        while (!over && !arrivals.tryAcquire(asked, TileFetcher.PollMillis, TimeUnit.MILLISECONDS)) {}
       }
     }
 
-    private def request(segments: Seq[(Long, MapOutput)])(deliver: ((MapOutput, Try[Array[Byte]])) => Unit): Unit = {
-      val owner = segments.toMap
+    private def request(segments: Seq[(Long, Pending)])(
+        deliver: ((Pending, TileRange, Try[Array[Byte]])) => Unit): Unit =
       for (run <- buffer.manifest.runs.asScala) {
-        runtime.files.read(segments.head._2.server, round.id, owner.keys.toSeq, run.from, run.to) { (segment, bytes) =>
-          deliver((owner(segment), bytes))
+        val owner = segments.filter(_._2.runs.contains(run)).toMap
+        for (any <- owner.values.headOption) {
+          runtime.files.read(any.output.server, round.id, owner.keys.toSeq, run.from, run.to) { (segment, bytes) =>
+            deliver((owner(segment), run, bytes))
+          }
         }
       }
-    }
 
-    private def receive(output: MapOutput, piece: Try[Array[Byte]]): Unit = pending.get(output.id).foreach { open =>
-      SparkSchedulerState.stopIfKilled(task)
-      piece match {
-        case Failure(cause) => discard(open, Some(cause))
-        case Success(bytes) =>
-          open.bytes += bytes.length
-          try {
-            open.blocks.addAll(buffer.receive(bytes))
-            open.pieces -= 1
-            if (open.pieces == 0) commit(open)
-          } catch { case damage: CorruptBlockException => discard(open, Some(damage)) }
+    private def receive(open: Pending, run: TileRange, piece: Try[Array[Byte]]): Unit =
+      if (pending.contains(open.output.id)) {
+        SparkSchedulerState.stopIfKilled(task)
+        piece match {
+          case Failure(cause) => discard(open, Some(cause))
+          case Success(bytes) =>
+            open.runs(run).bytes += bytes.length
+            try {
+              open.runs(run).blocks.addAll(buffer.receive(bytes))
+              open.runs(run).pieces -= 1
+              open.pieces -= 1
+              if (open.pieces == 0) commit(open)
+            } catch { case damage: CorruptBlockException => discard(open, Some(damage)) }
+        }
       }
-    }
 
     private def commit(open: Pending): Unit = TileFetcher.this.synchronized {
       pending -= open.output.id
-      buffer.add(open.blocks)
+      open.runs.values.foreach(run => buffer.add(run.blocks))
       open.output.splits.foreach(arrived.set(_))
     }
 
@@ -188,12 +205,19 @@ private final class TileFetcher(
       pending.values.filterNot(open => current(open.output.id)).toSeq.foreach(discard(_, None))
     }
 
+    /** A split that is mapped again has the same rows in each tile, so the runs that are whole need not come again. */
     private def discard(open: Pending, cause: Option[Throwable]): Unit = {
       pending -= open.output.id
+      val (whole, broken) = open.runs.partition(_._2.pieces == 0)
+      TileFetcher.this.synchronized {
+        whole.values.foreach(run => buffer.add(run.blocks))
+        if (whole.nonEmpty) open.output.splits.foreach(keptRuns(_) ++= whole.keys)
+      }
       cause.foreach(why => round.locate(task.taskAttemptId(), Map(open.output.id -> why.toString), new BitSet))
-      if (open.bytes > 0) {
-        val rows = math.ceil(open.bytes.toDouble * buffer.manifest.rows / buffer.manifest.bytes).toLong
-        runtime.ask[Any](round.id, DriverRequest.Refetch(round.server.executor, rows, open.bytes))
+      val bytes = broken.values.map(_.bytes).sum
+      if (bytes > 0) {
+        val rows = math.ceil(bytes.toDouble * buffer.manifest.rows / buffer.manifest.bytes).toLong
+        runtime.ask[Any](round.id, DriverRequest.Refetch(round.server.executor, rows, bytes))
       }
     }
   }

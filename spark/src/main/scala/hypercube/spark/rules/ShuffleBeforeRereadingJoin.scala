@@ -11,7 +11,8 @@ import org.apache.spark.sql.execution.joins.{BroadcastNestedLoopJoinExec, Cartes
 /**
  * Spark reads an input twice to sort it, many times in a nested loop, and one partition after another to take its first
  * rows. Each would have the cells fetch their tiles again, so a join's output passes through a shuffle first. So do
- * the survivors that one task gathers.
+ * the survivors that one task gathers. So does a grid under a `coalesce`, whose few tasks would fetch more cells
+ * than the retry budget could replace.
  *
  * The rule works on the physical plan, which alone shows how each operator reads. It shuffles only rows whose order
  * means nothing, or that lie in one partition and so keep their order.
@@ -20,6 +21,7 @@ private[spark] object ShuffleBeforeRereadingJoin extends Rule[SparkPlan] {
   override def apply(plan: SparkPlan): SparkPlan = plan.transformUp {
     case ranged @ ShuffleExchangeExec(_: RangePartitioning, _, _, _) => ranged.mapChildren(shuffled)
     case loop @ (_: CartesianProductExec | _: BroadcastNestedLoopJoinExec) => loop.mapChildren(shuffled)
+    case gathered: CoalesceExec => gathered.mapChildren(spread)
     case first: CollectLimitExec if first.limit >= 0 && streamsFromCube(first.child) =>
       first.copy(child = ShuffleExchangeExec(SinglePartition, LocalLimitExec(first.limit, first.child)))
   }
@@ -34,6 +36,13 @@ private[spark] object ShuffleBeforeRereadingJoin extends Rule[SparkPlan] {
       val keys = Literal(0) +: plan.output.filter(column => RowOrdering.isOrderable(column.dataType))
       ShuffleExchangeExec(HashPartitioning(keys, conf.numShufflePartitions), plan, REBALANCE_PARTITIONS_BY_COL)
     case _ => plan.mapChildren(shuffled)
+  }
+
+  /** A single cell is one task already, and its estimate covers that task's loss. */
+  private def spread(plan: SparkPlan): SparkPlan = plan match {
+    case _: Exchange => plan
+    case _ if isCubeOutput(plan) => if (plan.outputPartitioning == SinglePartition) plan else shuffled(plan)
+    case _ => plan.mapChildren(spread)
   }
 
   private def isCubeOutput(plan: SparkPlan): Boolean = plan match {

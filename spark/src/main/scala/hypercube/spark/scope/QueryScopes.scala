@@ -8,6 +8,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.Using
 
 import hypercube.core.report.JoinException
+import hypercube.spark.driver.DriverRuntime
 import org.apache.spark.{ShuffleDependency, SparkContext}
 import org.apache.spark.scheduler.{SparkListener, SparkListenerEvent}
 import org.apache.spark.scheduler.hypercube.{JobInterceptor, SparkJob}
@@ -181,7 +182,7 @@ private[spark] final class QueryScopes private (private val context: SparkContex
     scope.filter(_.root.isSingleUse).fold(Option(shuffles.get(shuffle))) { owner =>
       val id = shuffle.shuffleId
       val fresh = new ScratchLease
-      fresh.onRelease(scheduler.removeShuffle(id))
+      fresh.onRelease(if (!context.isStopped) DriverRuntime.of(context).removeShuffle(id))
       val lease = Option(shuffles.putIfAbsent(shuffle, fresh)).getOrElse(fresh)
       owner.hold(lease)
       Some(lease)

@@ -4,11 +4,15 @@ import scala.annotation.tailrec
 import scala.concurrent.duration._
 import scala.reflect.ClassTag
 
+import hypercube.core.report.JoinException
 import org.apache.spark.{InterruptibleIterator, Partition, SparkContext, SparkEnv, SparkException, TaskContext}
 import org.apache.spark.internal.Logging
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler.ExecutorCacheTaskLocation
+import org.apache.spark.scheduler.cluster.CoarseGrainedClusterMessages.IsExecutorAlive
+import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
 import org.apache.spark.storage.{BlockId, BlockManager, RDDBlockId, StorageLevel}
+import org.apache.spark.util.RpcUtils
 
 /**
  * Rows that might differ if they were computed again. Two executors store each partition, so that either may be lost.
@@ -27,7 +31,7 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
   /** How many rows were sent to a second executor. */
   def copiedRows: Long = stored.filter(_.isCopied).map(_.rows).sum
 
-  /** Whether no second executor took some partition. In local mode there is no executor to lose. */
+  /** Whether there was no second executor for some partition. In local mode there is no executor to lose. */
   def lacksACopy: Boolean = !context.isLocal && !stored.forall(_.isCopied)
 
   /** Whether every copy of some partition is gone. */
@@ -46,7 +50,8 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
 
   override def compute(partition: Partition, task: TaskContext): Iterator[T] = {
     val block = SparkEnv.get.blockManager.get[T](partition.asInstanceOf[ReplicatedRdd.Stored].block).getOrElse {
-      throw new SparkException(
+      throw new JoinException(
+        JoinException.Code.WORKERS_LOST,
         "Every copy was lost of rows that this query cannot compute again, such as those of a LIMIT. Run it again.")
     }
     new InterruptibleIterator(task, block.data.asInstanceOf[Iterator[T]])
@@ -59,11 +64,11 @@ trait ReadsStoredRows {
 }
 
 object ReplicatedRdd extends Logging {
-  val OneCopyWarning: String = "Rows that cannot be computed again are stored on only one executor, since no other " +
-    "took a copy. The query fails if that executor is lost."
+  val OneCopyWarning: String = "Rows that cannot be computed again are stored on only one executor, since there was " +
+    "no other. The query fails if that executor is lost."
 
   private val MostFailedPeers = 3
-  private val LongestRetrying = 10.seconds
+  private val LongestRetrying = 30.seconds
   private val RetryMillis = 200L
 
   private final case class Stored(
@@ -93,12 +98,13 @@ object ReplicatedRdd extends Logging {
     context.cleaner.foreach(_.registerRDDForCleanup(replicated))
     val id = replicated.id
     own(() => if (!context.isStopped && !replicated.isAwaited) context.unpersistRDD(id, blocking = false))
-    replicated.stored = context.runJob(batches, store(id, !context.isLocal, rowsIn) _)
+    replicated.stored =
+      context.runJob(batches, store(id, !context.isLocal, new SparkSchedulerState(context).executors, rowsIn) _)
     if (replicated.lacksACopy) logWarning(OneCopyWarning)
     replicated
   }
 
-  private def store[T: ClassTag](rdd: Int, twice: Boolean, rowsIn: T => Int)(
+  private def store[T: ClassTag](rdd: Int, twice: Boolean, executors: Set[String], rowsIn: T => Int)(
       task: TaskContext,
       batches: Iterator[T]) = {
     val blocks = SparkEnv.get.blockManager
@@ -108,7 +114,7 @@ object ReplicatedRdd extends Logging {
       throw new SparkException(s"$block could not be stored")
     }
     val bytes = blocks.getStatus(block).fold(0L)(status => status.memSize.max(status.diskSize))
-    val isCopied = twice && copyToPeer(blocks, block)
+    val isCopied = twice && copyToPeer(blocks, block, executors)
     val here = blocks.blockManagerId
     Stored(
       task.partitionId(),
@@ -122,15 +128,27 @@ object ReplicatedRdd extends Logging {
   /**
    * A storage level of two copies would choose among the peers of up to a minute ago. There may have been none then, or
    * their ports may now belong to another gateway's executors. This asks the driver for them afresh. A peer may be
-   * just coming or going, so a copy that fails is tried again for a while. Tells whether one succeeded.
+   * just coming or going, so a copy that fails is tried again for a while. Returns false if there is no
+   * other executor, and fails the task if there is one that takes no copy.
+   *
+   * @param executors those that the driver had. After a failed fetch, Spark leaves a living one out of the peers until
+   *   its next heartbeat
    */
-  private[hypercube] def copyToPeer(blocks: BlockManager, block: RDDBlockId): Boolean = {
+  private[hypercube] def copyToPeer(blocks: BlockManager, block: RDDBlockId, executors: Set[String]): Boolean = {
     val giveUp = LongestRetrying.fromNow
-    def hasPeers = blocks.master.getPeers(blocks.blockManagerId).nonEmpty
+    lazy val driver =
+      RpcUtils.makeDriverRef(CoarseGrainedSchedulerBackend.ENDPOINT_NAME, blocks.conf, SparkEnv.get.rpcEnv)
+    def hasPeers = blocks.master.getPeers(blocks.blockManagerId).nonEmpty ||
+      (executors - blocks.executorId).exists(other => driver.askSync[Boolean](IsExecutorAlive(other)))
     @tailrec def attempt(): Boolean =
       if (blocks.replicateBlock(block, Set.empty, maxReplicas = 2, Some(MostFailedPeers))) true
-      else if (!hasPeers || giveUp.isOverdue()) false
-      else {
+      else if (!hasPeers) false
+      else if (giveUp.isOverdue()) {
+        val reason = s"For $LongestRetrying, no other executor took a copy of rows that this query cannot compute " +
+          "again. Check the workers' disks and network, and run it again."
+        throw new JoinException(JoinException.Code.WORKERS_LOST, reason)
+      } else {
+        SparkSchedulerState.stopIfKilled(TaskContext.get())
         Thread.sleep(RetryMillis)
         attempt()
       }

@@ -32,6 +32,9 @@ final class ShuffleFiles(env: SparkEnv) {
 
   def remove(shuffle: Int, segment: Long): Unit = resolver.removeDataByMap(shuffle, segment)
 
+  /** For a shuffle that Spark's own tasks wrote. */
+  def removeAll(shuffle: Int): Unit = env.shuffleManager.unregisterShuffle(shuffle)
+
   /** Reports once on each segment, from any thread. It may block while it connects. */
   def read(server: ShuffleServer, shuffle: Int, segments: Seq[Long], fromTile: Int, toTile: Int)(
       arrived: (Long, Try[Array[Byte]]) => Unit): Unit = {

@@ -7,9 +7,11 @@ import scala.collection.mutable.ArrayBuffer
 
 import org.apache.spark.{SparkContext, TaskContext}
 import org.apache.spark.executor.CommitDeniedException
+import org.apache.spark.internal.config.CPUS_PER_TASK
 import org.apache.spark.rdd.RDD
-import org.apache.spark.scheduler.{ExecutorCacheTaskLocation, Pool, SchedulingMode, SparkListener, TaskSchedulerImpl}
+import org.apache.spark.scheduler._
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
+import org.apache.spark.scheduler.hypercube.TaskPlacement
 import org.apache.spark.util.Utils
 
 /** What Spark's scheduler knows at this moment. Listeners hear it later, and may miss it. */
@@ -25,6 +27,13 @@ final class SparkSchedulerState(context: SparkContext) {
     case scheduler: TaskSchedulerImpl => scheduler.synchronized(scheduler.taskIdToExecutorId.size)
   }
 
+  /** Whether tasks have taken all of the executor's slots. */
+  def isFull(executor: String): Boolean = context.schedulerBackend match {
+    case cluster: CoarseGrainedSchedulerBackend =>
+      cluster.getExecutorAvailableCpus(executor).exists(_ < context.conf.get(CPUS_PER_TASK))
+    case _ => false
+  }
+
   def ended(tasks: Iterable[Long]): Set[Long] = context.taskScheduler match {
     case scheduler: TaskSchedulerImpl =>
       scheduler.synchronized(tasks.filterNot(scheduler.taskIdToExecutorId.contains).toSet)
@@ -33,29 +42,34 @@ final class SparkSchedulerState(context: SparkContext) {
   /**
    * Offers a stage no slot until just after one of its tasks has ended. Spark would otherwise give that task's slot
    * straight back to the same stage, for ever, when it is another executor that the stage needs.
+   *
+   * @param instead where the task may run again, although its input is elsewhere
    */
-  def holdBack(stage: Int, task: Long): Unit = {
+  def holdBack(task: Long, instead: Set[String]): Unit = {
     val scheduler = context.taskScheduler
-    def release(pen: Pool, polls: Int): Unit = SparkSchedulerState.soon { () =>
-      if (polls > 0) release(pen, if (ended(Seq(task)).isEmpty) polls - 1 else 0)
+    def release(tasks: TaskSetManager, pen: Option[Pool], polls: Int): Unit = SparkSchedulerState.soon { () =>
+      if (polls > 0) release(tasks, pen, if (TaskPlacement.hasEnded(scheduler, tasks, task)) 0 else polls - 1)
       else {
         scheduler.synchronized {
-          pen.parent.removeSchedulable(pen)
-          pen.schedulableQueue.forEach(pen.parent.addSchedulable(_))
+          TaskPlacement.alsoPrefer(tasks, task, instead)
+          for (held <- pen) {
+            held.parent.removeSchedulable(held)
+            held.schedulableQueue.forEach(held.parent.addSchedulable(_))
+          }
         }
         if (!context.isStopped) context.schedulerBackend.reviveOffers()
       }
     }
     scheduler.synchronized {
-      for (tasks <- scheduler.rootPool.getSortedTaskSetQueue if tasks.stageId == stage) {
-        // In a pool that offers nothing, the stage still hears of lost executors.
-        val pen = new Pool(s"held back ${tasks.name}", SchedulingMode.FIFO, 0, 1) {
-          override def getSortedTaskSetQueue = ArrayBuffer.empty
+      for (tasks <- TaskPlacement.setOf(scheduler, task)) {
+        val pen = Option.unless(tasks.parent.isInstanceOf[SparkSchedulerState.SilentPool]) {
+          val held = new SparkSchedulerState.SilentPool(s"held back ${tasks.name}")
+          tasks.parent.removeSchedulable(tasks)
+          tasks.parent.addSchedulable(held)
+          held.addSchedulable(tasks)
+          held
         }
-        tasks.parent.removeSchedulable(tasks)
-        tasks.parent.addSchedulable(pen)
-        pen.addSchedulable(tasks)
-        release(pen, SparkSchedulerState.MaxPolls)
+        release(tasks, pen, SparkSchedulerState.MaxPolls)
       }
     }
   }
@@ -91,6 +105,11 @@ final class SparkSchedulerState(context: SparkContext) {
 
 object SparkSchedulerState {
   private val MaxPolls = 20
+
+  /** In a pool that offers nothing, a stage still hears of lost executors. */
+  private final class SilentPool(name: String) extends Pool(name, SchedulingMode.FIFO, 0, 1) {
+    override def getSortedTaskSetQueue: ArrayBuffer[TaskSetManager] = ArrayBuffer.empty
+  }
 
   private def soon(work: Runnable): Unit =
     CompletableFuture

@@ -18,6 +18,8 @@ import org.apache.spark.storage.{RDDBlockId, StorageLevel}
 final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], columns: Int) extends RDD[InternalRow](rows) {
   context.cleaner.foreach(_.registerRDDForCleanup(this))
 
+  private val executors = new SparkSchedulerState(context).executors
+
   def discard(): Unit = if (!context.isStopped) context.unpersistRDD(id, blocking = false)
 
   override protected def getPartitions: Array[Partition] = rows.partitions
@@ -32,7 +34,8 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
     val stored = blocks
       .getOrElseUpdateRDDBlock(task.taskAttemptId(), block, StorageLevel.DISK_ONLY, classTag[Array[Byte]], computed _)
       .fold(_.data.asInstanceOf[Iterator[Array[Byte]]], identity)
-    if (isNew) ReplicatedRdd.copyToPeer(blocks, block)
+    // An earlier attempt may have stored the block and then failed to copy it.
+    if (isNew || blocks.master.getLocations(block).size < 2) ReplicatedRdd.copyToPeer(blocks, block, executors)
     val row = new UnsafeRow(columns)
     new InterruptibleIterator(task, stored).map { bytes =>
       row.pointTo(bytes, bytes.length)

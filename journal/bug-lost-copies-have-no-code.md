@@ -1,0 +1,11 @@
+# The loss of every copy of stored rows had no error code
+
+**How it showed.** The query failed with `FAILED`, so a client could not tell that running it again would help.
+
+**Cause.** `ReplicatedRdd` threw a plain `SparkException`.
+
+**Fix.** It throws `WORKERS_LOST`.
+
+**Test.** `RepeatedLossesTest`.
+
+**Cost.** None.

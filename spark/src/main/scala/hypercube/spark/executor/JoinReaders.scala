@@ -1,0 +1,63 @@
+package hypercube.spark.executor
+
+import java.util.concurrent.ConcurrentHashMap
+
+import scala.collection.mutable
+
+import org.apache.spark.TaskContext
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.hypercube.SpillableRows
+
+/**
+ * The reads that one task of a program makes of one join's output. There may be several at once, as under `zip` and
+ * `cartesian`.
+ *
+ * A partition can be read again only when its first reader has come to the end. So before a task opens another read, it
+ * takes the rest of the one before into a buffer. It then waits neither for itself nor for a task that waits for it.
+ */
+private final class JoinReaders {
+  private final class Reader(val partition: Int, private var rows: Iterator[InternalRow])
+      extends Iterator[InternalRow] {
+    private var hasBegun = false
+
+    private lazy val rest = {
+      val stored = new SpillableRows(rows)
+      rows = stored.iterator
+      stored
+    }
+
+    /** Buffers what is left, and returns it if that is the whole partition. */
+    def finish(): Option[SpillableRows] = Some(rest).filter(_ => !hasBegun)
+
+    override def hasNext: Boolean = rows.hasNext
+
+    /** The join reuses its row, which [[finish]] would overwrite while the caller still has it. */
+    override def next(): InternalRow = {
+      hasBegun = true
+      rows.next().copy()
+    }
+  }
+
+  private val counts = mutable.Map.empty[Int, Int].withDefaultValue(0)
+  private var latest: Option[Reader] = None
+
+  private def open(partition: Int, join: Int => Iterator[InternalRow]): Iterator[InternalRow] = {
+    val same = for (reader <- latest; whole <- reader.finish() if reader.partition == partition) yield whole
+    same.map(_.iterator).getOrElse {
+      latest = Some(new Reader(partition, join(counts(partition))))
+      counts(partition) += 1
+      latest.get
+    }
+  }
+}
+
+private[spark] object JoinReaders {
+  private val byTask = new ConcurrentHashMap[(TaskContext, Int), JoinReaders]
+
+  /** @param join is told how often the task has joined the partition before */
+  def open(task: TaskContext, round: Int, partition: Int)(join: Int => Iterator[InternalRow]): Iterator[InternalRow] = {
+    val key = (task, round)
+    if (byTask.putIfAbsent(key, new JoinReaders) == null) task.addTaskCompletionListener[Unit](_ => byTask.remove(key))
+    byTask.get(key).open(partition, join)
+  }
+}
