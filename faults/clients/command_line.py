@@ -8,6 +8,7 @@ import time
 import workload
 from clients.connect import in_background
 from history import HANG_SECONDS
+from lab import credentials
 
 OUTCOMES = {0: "complete", 1: "failed", 2: "bad_input", 3: "refused", 4: "unknown"}
 
@@ -30,7 +31,7 @@ class CommandLine:
     def __init__(self, recorder, launcher, gateways):
         self.recorder = recorder
         self.launcher = launcher
-        self.connect = "sc://" + ",".join(gateways)
+        self.connect = credentials.command_line_url(gateways)
         self.running = {}
         self._killed = set()
 
