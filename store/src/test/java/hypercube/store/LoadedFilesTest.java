@@ -93,6 +93,16 @@ class LoadedFilesTest {
     }
 
     @Test
+    void aHiddenNameThatAWildcardSpellsOutIsLoaded() throws IOException {
+        ids("a.parquet", "_b.parquet", "_c.parquet");
+        Files.writeString(in.resolve("a.csv"), "id\n0\n");
+        Files.writeString(in.resolve("_b.csv"), "id\n1\n");
+        it.replace("t=" + in + "/{a,_b}.csv", "u=" + in + "/{*,{x,_b}*}.parquet");
+        assertEquals(List.of("[0]", "[1]"), it.rows("FROM t"));
+        assertEquals(List.of("[0]", "[1]"), it.rows("FROM u"));
+    }
+
+    @Test
     void folderValuesKeepSparksTypesWhereThoseAreExact() throws IOException {
         ids(
                 "i=1/l=3000000000/n=12345678901234567890/d=1.5/day=2026-12-29/at=2026-12-29 06%3A00%3A00/ok=true/a.parquet",

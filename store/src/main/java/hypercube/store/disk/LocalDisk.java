@@ -30,7 +30,7 @@ final class LocalDisk implements StoreDisk {
     private final Path root;
 
     LocalDisk(Path root) {
-        this.root = root.toAbsolutePath().normalize();
+        this.root = LocationParser.absolute(root);
     }
 
     @Override

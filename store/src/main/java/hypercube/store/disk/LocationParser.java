@@ -64,7 +64,19 @@ public final class LocationParser {
                     "Cannot write to '%s'. Give a local folder or an hdfs:// URL, where a rename is known to be atomic.",
                     location);
         }
-        return path;
+        return "file".equals(uri.getScheme()) && location.contains("..") ? onDisk(location) : path;
+    }
+
+    /** The root of a store, with its scheme. One that is given without lies on this machine. */
+    public static Path store(String location) {
+        Path path = writable(location);
+        return path.toUri().getScheme() == null ? onDisk(location) : path;
+    }
+
+    /** A local path or file: URL, made {@link #absolute}. Hadoop would take its dots out as text, without a look at links. */
+    public static Path onDisk(String location) {
+        var path = java.nio.file.Path.of(location.replaceFirst("^file:(//[^/]*)?", ""));
+        return new Path("file", null, absolute(path).toString());
     }
 
     public static FileSystem fileSystemOf(Path path, Configuration hadoop) {

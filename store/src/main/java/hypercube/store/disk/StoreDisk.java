@@ -21,7 +21,7 @@ public interface StoreDisk {
     record Entry(String name, Instant modified) {}
 
     static StoreDisk at(String root, Configuration hadoop) {
-        Path path = LocationParser.writable(root);
+        Path path = LocationParser.store(root);
         return "hdfs".equals(path.toUri().getScheme())
                 ? new HdfsDisk(path, hadoop)
                 : new LocalDisk(java.nio.file.Path.of(path.toUri().getPath()));

@@ -13,6 +13,9 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -28,6 +31,8 @@ import org.apache.hadoop.util.functional.RemoteIterators;
  * @param base the last folder of the path that exists as it is written; {@code column=value} folders below it add columns
  */
 public record FileListing(FileSystem system, Path base, List<FileStatus> files) {
+    private static final Pattern INNERMOST_BRACES = Pattern.compile("(?<!\\\\)\\{((?:\\\\.|[^{}\\\\])*)}");
+
     /** What a client that has uploaded a listing expects the store to find. */
     public record Size(long files, long bytes) {
         @Override
@@ -42,9 +47,7 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
             Path path = new Path(location);
             FileSystem system = LocationParser.fileSystemOf(path, hadoop);
             if (isLocal(system) && location.contains("..")) {
-                // Hadoop has taken the dots out as text, without a look at links.
-                var onDisk = java.nio.file.Path.of(location.replaceFirst("^file:(//[^/]*)?", ""));
-                path = new Path("file", null, LocationParser.absolute(onDisk).toString());
+                path = LocationParser.onDisk(location);
             }
             return list(location, system, system.makeQualified(path));
         } catch (IllegalArgumentException | FileNotFoundException bad) {
@@ -116,7 +119,8 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
         List<FileStatus> matches = List.of(start);
         for (String part : pattern.split("/+")) {
             GlobPattern glob = globOf(part);
-            Predicate<String> wanted = name -> glob.matches(name) && (!glob.hasWildcard() || isVisible(name));
+            Predicate<String> wanted =
+                    name -> glob.matches(name) && (!glob.hasWildcard() || isVisible(name) || asksForHidden(part, name));
             List<FileStatus> next = new ArrayList<>();
             for (FileStatus match : matches) {
                 if (match.isDirectory()) {
@@ -126,6 +130,17 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
             matches = next;
         }
         return matches;
+    }
+
+    /** As in a shell, a hidden name is matched by an alternative that spells out its first character. */
+    private static boolean asksForHidden(String glob, String name) {
+        Matcher braces = INNERMOST_BRACES.matcher(glob);
+        if (!braces.find()) {
+            return glob.startsWith(name.substring(0, 1)) && new GlobPattern(glob).matches(name);
+        }
+        return Stream.of(braces.group(1).split("(?<!\\\\),", -1))
+                .anyMatch(choice ->
+                        asksForHidden(glob.substring(0, braces.start()) + choice + glob.substring(braces.end()), name));
     }
 
     private static GlobPattern globOf(String name) throws FileNotFoundException {
