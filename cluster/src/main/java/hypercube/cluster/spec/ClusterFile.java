@@ -151,7 +151,6 @@ public final class ClusterFile {
     }
 
     private Optional<Path> path(String key) {
-        return entries.take(
-                key, text -> folder.resolve(LocationParser.local(text)).normalize());
+        return entries.take(key, text -> LocationParser.absolute(folder.resolve(LocationParser.local(text))));
     }
 }

@@ -1,6 +1,7 @@
 package hypercube.cluster.config;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,8 +15,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
@@ -71,10 +74,23 @@ class HdfsPasswordsTest {
         }
     }
 
+    /** Executors' logs, which may quote a password, lie in the scratch folder. */
+    @Test
+    void aMachinesFoldersAreClosedToOtherUsers() throws IOException {
+        var context = context(8020);
+        Files.createDirectory(folder.resolve("hdfs"));
+        new DaemonConfigFolder(context, DaemonRole.JOURNAL).write();
+        for (Path own : List.of(context.folders().root(), context.folders().scratch())) {
+            assertEquals("rwx------", PosixFilePermissions.toString(Files.getPosixFilePermissions(own)));
+        }
+    }
+
     private NodeContext context(int namenodePort) throws IOException {
         Files.writeString(Files.createDirectories(folder.resolve("secrets")).resolve("cluster.secret"), "s".repeat(32));
         var spec = ClusterFile.parse(
-                "machines = m[1-3]\naddresses = 127.0.0.[1-3]\nport.namenode = " + namenodePort, folder);
+                "machines = m[1-3]\naddresses = 127.0.0.[1-3]\ndata = data\nscratch = scratch\nport.namenode = "
+                        + namenodePort,
+                folder);
         return new NodeContext(spec, spec.machine("m1"), new InstalledBuild(folder, folder));
     }
 }

@@ -5,10 +5,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.error.CodedException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,6 +42,16 @@ class ClusterFileTest {
         assertEquals("[a, b]", names(spec, DaemonRole.NAMENODE));
         assertEquals("[a, b]", names(spec, DaemonRole.MASTER));
         assertEquals("[c, a]", names(spec, DaemonRole.GATEWAY));
+    }
+
+    @Test
+    void twoDotsAfterALinkLeadAboveItsTarget(@TempDir Path folder) throws IOException {
+        Path disk = Files.createDirectories(folder.resolve("disk/below"))
+                .getParent()
+                .toRealPath();
+        Files.createSymbolicLink(folder.resolve("link"), disk.resolve("below"));
+        var spec = ClusterFile.parse("machines = a, b, c\ndata = link/../data", folder);
+        assertEquals(disk.resolve("data/a"), spec.folders(spec.machine("a")).root());
     }
 
     @Test
