@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -145,6 +146,17 @@ class CommandsTest {
                     """);
         }
         assertEquals("dst,mark\n2,;\n", shell.end().with(2).out());
+    }
+
+    @Test
+    void aScriptThatIsNotUtf8IsRefused() throws Exception {
+        var shell = terminal.start("shell");
+        try (var input = shell.process().outputWriter(StandardCharsets.ISO_8859_1)) {
+            input.write("SELECT 'Zürich';\n");
+        }
+        var ended = shell.end().with(2);
+        assertEquals("", ended.out());
+        assertTrue(ended.err().contains("not in UTF-8"), ended.err());
     }
 
     @Test

@@ -40,13 +40,16 @@ record BatchFolder(Path path, List<Path> roots) {
         return file.toFile().getName().matches(".+\\.sql");
     }
 
-    /** Every .sql file, and what may stand for queries but is not entered: a deeper link to a folder, or an unreadable one. */
+    /**
+     * Every .sql file, and what may stand for queries but is not entered: a first-level link that leads nowhere, a
+     * deeper link to a folder, or an unreadable folder.
+     */
     List<Path> queryFiles() throws IOException {
         var files = new ArrayList<Path>();
         for (Path entry : entriesOf(path)) {
             if (Files.isDirectory(entry)) {
                 addQueryFiles(entry, files);
-            } else if (hasQueryName(entry)) {
+            } else if (hasQueryName(entry) || !Files.exists(entry) && Files.isSymbolicLink(entry)) {
                 files.add(entry);
             }
         }

@@ -37,7 +37,9 @@ public record BatchQuery(String name, Path file, BatchFolder folder) {
         if (path.contains(UNDECODED)) {
             return batch.toUri().relativize(file.toUri()).getRawPath() + "/";
         }
-        return Files.isDirectory(file) ? path + "/" : path.replaceFirst("\\.sql$", "");
+        return Files.isDirectory(file) || !BatchFolder.hasQueryName(file)
+                ? path + "/"
+                : path.replaceFirst("\\.sql$", "");
     }
 
     /** The first-level folder. Files outside any folder count as one analyst's. */

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import hypercube.cli.client.LocalResultFolder;
 import hypercube.store.error.CodedException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -54,6 +55,26 @@ class BatchQueryTest {
     void anyOtherLinkFailsAloneAndQuotesNothing(String link, String target) throws IOException {
         link(link, target);
         assertEquals(List.of("refused", "SELECT 'ann'", "SELECT 'bob'"), texts());
+    }
+
+    @Test
+    void anAnalystsLinkThatLeadsNowhereFailsAlone() throws IOException {
+        link("real/amy", "secrets/unmounted");
+        assertEquals(List.of("refused", "SELECT 'ann'", "SELECT 'bob'"), texts());
+        assertEquals("amy", BatchQuery.allIn(root.resolve("night")).get(0).analyst());
+    }
+
+    @Test
+    void aQueryBesideARefusedLinkOfItsNameKeepsItsResult() throws IOException {
+        link("home/ann/lib", "secrets");
+        write("home/ann/lib.sql", "SELECT 'lib'");
+        assertEquals(List.of("refused", "SELECT 'lib'", "SELECT 'ann'", "SELECT 'bob'"), texts());
+
+        var batch = BatchQuery.allIn(root.resolve("night"));
+        assertEquals(
+                List.of("ann/lib/", "ann/lib"),
+                batch.stream().limit(2).map(BatchQuery::name).toList());
+        new ResultPlaces(batch, new LocalResultFolder(root.resolve("out")), null).requireOwnFolder("ann/lib");
     }
 
     @Test
