@@ -20,6 +20,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -50,7 +51,8 @@ import java.util.function.UnaryOperator;
  */
 public final class SmallHttpServer implements AutoCloseable {
     static final int MOST_CONNECTIONS = 2048;
-    static final int MOST_BYTES = 4096;
+    static final int MOST_BYTES = 8192;
+    private static final int MOST_DISCARDED_BYTES = 1 << 20;
     private static final int MOST_LINES = 50;
     private static final int BACKLOG = 4096;
     private static final int THREADS = 64;
@@ -134,7 +136,7 @@ public final class SmallHttpServer implements AutoCloseable {
                 .pipeline()
                 .addLast(
                         new SizeLimit(),
-                        new HttpServerCodec(),
+                        new HttpServerCodec(MOST_BYTES, MOST_BYTES, MOST_BYTES),
                         new HttpObjectAggregator(0, true),
                         new Exchange(connection));
     }
@@ -147,26 +149,41 @@ public final class SmallHttpServer implements AutoCloseable {
     }
 
     /**
-     * Drops a connection that sends more than any honest request has. Lines count too, since a header of three bytes
+     * Refuses a request that is larger than web servers commonly take. Lines count too, since a header of three bytes
      * takes a hundred once it is decoded, and all connections together must fit in a supervisor's heap.
      */
     private static final class SizeLimit extends ChannelInboundHandlerAdapter {
+        private static final byte[] REFUSAL =
+                "HTTP/1.1 431 Request Header Fields Too Large\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+                        .getBytes(UTF_8);
+
         private int bytes;
         private int lines;
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             var arrived = (ByteBuf) message;
+            boolean refused = isExceeded();
             bytes += arrived.readableBytes();
-            for (int i = arrived.readerIndex(); i < arrived.writerIndex(); i++) {
+            for (int i = arrived.readerIndex(); i < arrived.writerIndex() && !isExceeded(); i++) {
                 lines += arrived.getByte(i) == '\n' ? 1 : 0;
             }
-            if (bytes > MOST_BYTES || lines > MOST_LINES) {
-                arrived.release();
-                context.close();
-            } else {
+            if (!isExceeded()) {
                 context.fireChannelRead(arrived);
+                return;
             }
+            arrived.release();
+            if (bytes > MOST_DISCARDED_BYTES) {
+                context.close();
+            } else if (!refused) {
+                // To close with bytes unread would reset the connection, and the caller might never see the answer.
+                context.writeAndFlush(Unpooled.wrappedBuffer(REFUSAL))
+                        .addListener(sent -> ((SocketChannel) context.channel()).shutdownOutput());
+            }
+        }
+
+        private boolean isExceeded() {
+            return bytes > MOST_BYTES || lines > MOST_LINES;
         }
     }
 

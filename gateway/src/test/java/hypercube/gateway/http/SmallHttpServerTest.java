@@ -75,6 +75,15 @@ class SmallHttpServerTest {
                 Named.of("refusals to send", "POST / HTTP/1.1\r\nContent-Length: 1\r\n\r\nx".repeat(40)));
     }
 
+    /** A browser's cookies or a scraper's token can make a request long. */
+    @Test
+    void aLongRequestIsServedOrToldThatItIsTooLong() throws IOException {
+        start(FOR_EVER, SmallHttpServerTest::echo);
+        String request = "GET /ready HTTP/1.1\r\nCookie: %s\r\nName: ann\r\n\r\n";
+        assertTrue(read(send(request.formatted("c".repeat(8000)))).endsWith("GET /ready ann"));
+        assertTrue(read(send(request.formatted("c".repeat(200_000)))).startsWith("HTTP/1.1 431"));
+    }
+
     @Test
     void itSendsFiles(@TempDir Path folder) throws IOException {
         var contents = "0123456789".repeat(1_000_000);
