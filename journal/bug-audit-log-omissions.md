@@ -10,6 +10,6 @@ out the calls that a client repeats to follow a query or move a file. Tokens are
 
 **Test.** `test_audit.py`, with the stock client.
 
-**Still open.** What lies behind 65,536 characters of padding is cut off, so an analyst can keep a view's definition out of the log. The README lists it as `padded-request`.
+**Later.** The cut let padding hide the rest of a request, which [has been fixed](bug-padded-request.md) too.
 
 **Cost.** The log has a new kind of line, with the action `request` and the status `received`, and so grows faster.

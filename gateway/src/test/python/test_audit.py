@@ -5,7 +5,6 @@ import time
 
 import pytest
 from conftest import ADMIN_TOKEN
-from known_issue import known_issue
 
 
 def marked(mark):
@@ -46,12 +45,17 @@ def test_a_long_request_is_cut(gateway, ann):
     assert texts and all(len(text) <= 1 << 16 and text.endswith("...") for text in texts)
 
 
-@known_issue("padded-request", fails_with="is not in the log")
 def test_padding_hides_no_definition(gateway, ann):
     ann.sql(f"CREATE TEMPORARY VIEW padded AS /* {'.' * (1 << 16)} */ " + marked("behind the padding"))
     ann.sql("FROM padded").collect()
     logged = any("behind the padding" in line.get("text", "") for line in gateway.audit())
     assert logged, "the view's query is not in the log"
+
+
+def test_a_request_that_is_too_long_to_log_is_refused(ann):
+    with pytest.raises(Exception, match="most that the audit log takes"):
+        ann.sql("CREATE TEMPORARY VIEW unlogged AS SELECT 1 --" + " " * (32 << 20))
+    assert not ann.catalog.tableExists("unlogged")
 
 
 def test_no_token_is_logged(gateway, ann, add_user):

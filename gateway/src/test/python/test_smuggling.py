@@ -171,3 +171,9 @@ def test_a_nights_query_has_an_analysts_rights_whoever_sends_it(gateway, admin, 
     assert json.loads(plan)["mistakes"]["ann/x"]["code"] == "FORBIDDEN"
     assert not (tmp_path / "ran").exists()
     admin.sql("CALL run(:sql)", {"sql": sql})
+
+
+def test_a_nights_hints_are_ignored_as_an_analysts_are(admin):
+    sql = "WITH c AS (SELECT /*+ MERGE(a, b) */ count(*) FROM edges a JOIN edges b ON a.dst = b.src) FROM c"
+    for call, is_ours in (("CALL run(:sql, analyst => 'ann')", True), ("CALL run(:sql)", False)):
+        assert bool(json.loads(admin.sql(call, {"sql": sql}).first().report)["blocks"]) == is_ours

@@ -2,6 +2,7 @@
 
 import contextlib
 import queue
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 
@@ -48,6 +49,22 @@ def test_a_replaced_token_starts_nothing_on_a_call_that_was_open(gateway, channe
         sent.put(part)
     with pytest.raises(grpc.RpcError, match="BAD_CREDENTIALS"):
         list(answers)
+
+
+@pytest.mark.parametrize("last", ["SELECT count(*) FROM edges", "CALL add_user('accomplice')"])
+def test_a_replaced_token_starts_nothing_in_a_request_that_is_under_way(gateway, add_user, last):
+    """The script stands for a long analysis. It waits in `status` until its user's new token has begun that query."""
+    name, begun = uuid.uuid4().hex, gateway.folder / uuid.uuid4().hex
+    old = gateway.connect(add_user(name, ", 'operator'"))
+    script = f"BEGIN CALL save('{begun}', ''); CALL status('new', 30000); {last}; END"
+    with ThreadPoolExecutor() as threads:
+        request = threads.submit(old.sql, script)
+        while not begun.exists() and not request.done():
+            time.sleep(0.02)
+        gateway.connect(add_user(name, ", 'operator'")).sql("CALL run('SELECT 1', id => 'new')")
+        assert "BAD_CREDENTIALS" in str(request.exception())
+    done = [line["action"] for line in gateway.audit() if line["user"] == name and line["status"] == "complete"]
+    assert done == ["run"]
 
 
 def test_asking_for_an_errors_details_opens_no_session_past_the_limit(channel, add_user):

@@ -56,19 +56,16 @@ public record RequestGuard(User user, ResultPathGuard pathGuard) {
     private static final Set<String> FORMATS = Set.of("parquet", "csv", "json");
     private static final Set<String> FILE_OPTIONS = Set.of("header", "sep", "inferschema");
 
-    public void check(Message message) {
+    public void check(Message request) {
+        RequestWalker.forEachMessage(request, this::checkMessage);
+    }
+
+    private void checkMessage(Message message) {
         String type = message.getDescriptorForType().getFullName().replace("spark.connect.", "");
         if (!ALLOWED.contains(type) && !VALUE.matcher(type).matches()) {
             throw user.forbidden("send this kind of request (" + type + ")");
         }
         checkFields(message);
-        for (Object field : message.getAllFields().values()) {
-            for (Object value : field instanceof List<?> values ? values : List.of(field)) {
-                if (value instanceof Message inner) {
-                    check(inner);
-                }
-            }
-        }
     }
 
     private void checkFields(Message message) {

@@ -37,17 +37,12 @@ public final class UserRegistry {
 
     private record StoredUser(User user, String tokenHash) {}
 
-    /** @param learntNanos by a token's hash, when this gateway began to accept it */
-    private record Copy(
-            Map<String, StoredUser> byName,
-            Map<String, Long> modifiedMillis,
-            Map<String, Long> learntNanos,
-            long readNanos) {}
+    private record Copy(Map<String, StoredUser> byName, Map<String, Long> modifiedMillis, long readNanos) {}
 
     private final Path folder;
     private final String adminToken;
     private final String adminHash;
-    private volatile Copy copy = new Copy(Map.of(), Map.of(), Map.of(), System.nanoTime() - TRUSTED.toNanos());
+    private volatile Copy copy = new Copy(Map.of(), Map.of(), System.nanoTime() - TRUSTED.toNanos());
 
     public UserRegistry(Path folder, String adminToken) {
         this.folder = folder;
@@ -83,12 +78,10 @@ public final class UserRegistry {
                 : Optional.ofNullable(copy.byName().get(name)).map(StoredUser::user);
     }
 
-    /** False if, within that time, this gateway has learnt that the user's token is revoked or replaced. */
-    public boolean hasKeptToken(String name, Duration during) {
-        Copy known = copy;
-        StoredUser entry = known.byName().get(name);
-        return name.equals(ADMIN.name())
-                || entry != null && System.nanoTime() - known.learntNanos().get(entry.tokenHash()) >= during.toNanos();
+    /** False once this gateway has learnt that the token is revoked or replaced. */
+    public boolean stillHas(String name, RequestToken token) {
+        StoredUser entry = copy.byName().get(name);
+        return name.equals(ADMIN.name()) || entry != null && entry.tokenHash().equals(token.hash());
     }
 
     public List<User> all() {
@@ -133,11 +126,7 @@ public final class UserRegistry {
             byName.put(name, same ? copy.byName().get(name) : read(file.getPath()));
             modifiedMillis.put(name, file.getModificationTime());
         }
-        var learntNanos = new HashMap<String, Long>();
-        for (StoredUser entry : byName.values()) {
-            learntNanos.put(entry.tokenHash(), copy.learntNanos().getOrDefault(entry.tokenHash(), System.nanoTime()));
-        }
-        copy = new Copy(byName, modifiedMillis, learntNanos, startNanos);
+        copy = new Copy(byName, modifiedMillis, startNanos);
     }
 
     private FileStatus[] list() throws IOException {
@@ -161,7 +150,7 @@ public final class UserRegistry {
         // Two writes in one millisecond look alike in a listing.
         var modifiedMillis = new HashMap<>(copy.modifiedMillis());
         modifiedMillis.remove(name);
-        copy = new Copy(copy.byName(), modifiedMillis, copy.learntNanos(), copy.readNanos());
+        copy = new Copy(copy.byName(), modifiedMillis, copy.readNanos());
         refresh();
     }
 
@@ -180,7 +169,7 @@ public final class UserRegistry {
                 new String(GatewayFiles.read(file, 0, MAX_FILE_BYTES), StandardCharsets.UTF_8), StoredUser.class);
     }
 
-    private static String hash(String token) {
+    static String hash(String token) {
         return Hashing.sha256().hashString(token, StandardCharsets.UTF_8).toString();
     }
 }

@@ -1,6 +1,7 @@
 package hypercube.gateway.query;
 
 import hypercube.gateway.Json;
+import hypercube.gateway.access.User;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
@@ -11,27 +12,51 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.apache.commons.lang3.StringUtils;
 import org.slf4j.LoggerFactory;
 import org.sparkproject.connect.protobuf.Message;
 
 /**
  * Who ran what on which version, as a line of JSON when the request arrives, one when a query starts, and one when it
  * ends. A query whose start cannot be logged does not run here, and its client is sent to another gateway.
+ *
+ * <p>A long text goes on in further lines, since padding could otherwise hide its end. An analyst's request that is too
+ * long for that is refused.
  */
 public final class AuditLog {
+    static final int LINE_CHARS = 1 << 16;
+
+    /** Twice the longest file of a night. */
+    static final int MOST_CHARS = 32 << 20;
+
+    private static final long LONG_CHARS_PER_HOUR = 1L << 30;
+    private static final String MORE = "...";
+
     private final String gateway;
     private final UnaryOperator<String> withoutTokens;
     private final OutputStream out;
+    private final long longCharsPerHour;
+    private final Map<String, Long> longCharsByAnalyst = new HashMap<>();
+    private long hourStartNanos = System.nanoTime();
 
     /** @param withoutTokens takes out any token that a user has put into a request */
     AuditLog(String gateway, Optional<Path> file, UnaryOperator<String> withoutTokens) throws IOException {
+        this(gateway, file, withoutTokens, LONG_CHARS_PER_HOUR);
+    }
+
+    /** @param longCharsPerHour how much an analyst may send in texts that need more than one line */
+    AuditLog(String gateway, Optional<Path> file, UnaryOperator<String> withoutTokens, long longCharsPerHour)
+            throws IOException {
         this.gateway = gateway;
         this.withoutTokens = withoutTokens;
+        this.longCharsPerHour = longCharsPerHour;
         if (file.isPresent()) {
             Files.createDirectories(file.get().toAbsolutePath().getParent());
             out = Files.newOutputStream(file.get(), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
@@ -40,10 +65,19 @@ public final class AuditLog {
         }
     }
 
-    /** Logs a request before Spark sees it, since analysis alone can crash a gateway, or define a later query's view. */
-    public void received(String user, Message request) {
-        RequestText.of(request, withoutTokens)
-                .ifPresent(text -> writeIfPossible(user, "request", "received", Map.of("text", text)));
+    /**
+     * Logs a request before Spark sees it, since analysis alone can crash a gateway, or define a later query's view.
+     *
+     * @throws CodedException if it is an analyst's, and too long to be logged whole
+     */
+    public void received(User user, Message request) {
+        RequestText.of(request, withoutTokens).ifPresent(text -> {
+            try {
+                writeWhole(user, "request", "received", Map.of(), text);
+            } catch (UncheckedIOException e) {
+                notAudited(user.name(), "request", "received", e);
+            }
+        });
     }
 
     /** Logs an act that is no query, such as revoking a token. */
@@ -59,10 +93,8 @@ public final class AuditLog {
 
     void started(TrackedQuery query) {
         QuerySubmission request = query.request();
-        var details = details(query);
-        details.put("text", request.text());
         try {
-            write(request.user().name(), request.action(), "started", details);
+            writeWhole(request.user(), request.action(), "started", details(query), request.text());
         } catch (UncheckedIOException e) {
             throw new CodedException(ErrorCode.GATEWAY_UNAVAILABLE, e.getMessage() + ". Try another gateway.", e);
         }
@@ -94,8 +126,52 @@ public final class AuditLog {
         try {
             write(user, action, status, details);
         } catch (UncheckedIOException e) {
-            LoggerFactory.getLogger(AuditLog.class).error("Not audited: {} {} {}", user, action, status, e);
+            notAudited(user, action, status, e);
         }
+    }
+
+    private static void notAudited(String user, String action, String status, UncheckedIOException why) {
+        LoggerFactory.getLogger(AuditLog.class).error("Not audited: {} {} {}", user, action, status, why);
+    }
+
+    /** The lines of one text stand together, and all but the last end in {@link #MORE}. */
+    private synchronized void writeWhole(User user, String action, String status, Map<String, ?> details, String text) {
+        if (!user.mayDoAnything() && text.length() > LINE_CHARS) {
+            charge(user.name(), text.length());
+        }
+        String whole = StringUtils.abbreviate(withoutTokens.apply(text), MOST_CHARS);
+        int start = 0;
+        do {
+            int end = whole.length() - start <= LINE_CHARS ? whole.length() : start + LINE_CHARS - MORE.length();
+            boolean more = end < whole.length();
+            if (more && Character.isLowSurrogate(whole.charAt(end))) {
+                end--;
+            }
+            var line = new LinkedHashMap<String, Object>(start == 0 ? details : Map.of());
+            line.put("text", whole.substring(start, end) + (more ? MORE : ""));
+            write(user.name(), action, start == 0 ? status : "continued", line);
+            start = end;
+        } while (start < whole.length());
+    }
+
+    private void charge(String analyst, int chars) {
+        if (chars > MOST_CHARS) {
+            throw new CodedException(
+                    ErrorCode.BAD_SQL,
+                    "The request has more than %d characters, which is the most that the audit log takes. Shorten it."
+                            .formatted(MOST_CHARS));
+        }
+        if (System.nanoTime() - hourStartNanos >= TimeUnit.HOURS.toNanos(1)) {
+            longCharsByAnalyst.clear();
+            hourStartNanos = System.nanoTime();
+        }
+        if (longCharsByAnalyst.getOrDefault(analyst, 0L) + chars > longCharsPerHour) {
+            throw new CodedException(
+                    ErrorCode.LIMIT_REACHED,
+                    "The audit log takes %d characters an hour of %s's long requests. Stay within %d characters, or try later."
+                            .formatted(longCharsPerHour, analyst, LINE_CHARS));
+        }
+        longCharsByAnalyst.merge(analyst, (long) chars, Long::sum);
     }
 
     private synchronized void write(String user, String action, String status, Map<String, ?> details) {
@@ -105,8 +181,9 @@ public final class AuditLog {
         line.put("user", user);
         line.put("action", action);
         line.put("status", status);
-        details.forEach(
-                (key, value) -> line.put(key, value instanceof String text ? withoutTokens.apply(text) : value));
+        details.forEach((key, value) -> line.put(
+                key,
+                value instanceof String text ? StringUtils.abbreviate(withoutTokens.apply(text), LINE_CHARS) : value));
         try {
             // A text may hold half a character. A Writer would refuse it, keep it, and so refuse every later line too.
             out.write((Json.write(line) + "\n").getBytes(StandardCharsets.UTF_8));

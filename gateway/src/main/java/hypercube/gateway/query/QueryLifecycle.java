@@ -124,6 +124,7 @@ public final class QueryLifecycle {
     /** Waits, within bounds, until the query may run. From then on, this thread's jobs are the query's. */
     public void admit() throws InterruptedException {
         QuerySubmission request = query.request();
+        serverContext.requireToken(request.user(), request.action());
         ticket = serverContext.admission().enter(request.user(), request.group());
         int pool = awaitTurn();
         awaitWorkers();

@@ -16,7 +16,8 @@ import org.sparkproject.connect.protobuf.Message;
 
 /** A Spark Connect request as the audit log gives it. Protobuf's own printer has no bound, and prints data in full. */
 final class RequestText {
-    private static final int MAX_LENGTH = 1 << 16;
+    /** A text that is cut is thus one that the log knows to be too long. */
+    private static final int MAX_LENGTH = AuditLog.MOST_CHARS + 1;
 
     /** The calls with which a client follows a query or moves a file, many times a second. */
     private static final Pattern ROUTINE_CALL = Pattern.compile(
@@ -41,7 +42,7 @@ final class RequestText {
         }
         var printer = new RequestText(withoutTokens);
         printer.addFields(request);
-        return Optional.of(StringUtils.abbreviate(printer.text.toString().strip(), MAX_LENGTH));
+        return Optional.of(printer.text.toString().strip());
     }
 
     /** Only if its arguments are constants, since Spark would evaluate anything else. */

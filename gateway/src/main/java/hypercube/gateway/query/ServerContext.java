@@ -3,6 +3,7 @@ package hypercube.gateway.query;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.access.RequestToken;
 import hypercube.gateway.access.ResultPathGuard;
 import hypercube.gateway.access.User;
 import hypercube.gateway.access.UserRegistry;
@@ -11,7 +12,6 @@ import hypercube.gateway.result.FileTransferArea;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -117,9 +117,7 @@ public final class ServerContext {
 
     /** One of the gateway's own folders, which stand beside the store's. */
     public static Path folder(SparkConf conf, String name) {
-        String store = GatewaySetting.STORE.text(conf);
-        return new Path(
-                LocationParser.isUrl(store) ? LocationParser.writable(store) : new Path(new File(store).toURI()), name);
+        return new Path(LocationParser.store(GatewaySetting.STORE.text(conf)), name);
     }
 
     /** A session that an admitted query has opened for its own work, as a load does, acts for that query's user. */
@@ -132,6 +130,14 @@ public final class ServerContext {
         return users.get()
                 .named(name)
                 .orElseThrow(() -> new CodedException(ErrorCode.BAD_CREDENTIALS, "The session has no known user."));
+    }
+
+    /** Refuses the rest of this thread's request if its token has been revoked or replaced since it came. */
+    public void requireToken(User user, String action) {
+        if (!stillHas(user.name(), RequestToken.ofThisThread())) {
+            throw audit.refused(
+                    user.name(), action, new CodedException(ErrorCode.BAD_CREDENTIALS, lostToken(user.name())));
+        }
     }
 
     public SparkConf conf() {
@@ -213,10 +219,18 @@ public final class ServerContext {
             } else if (query.elapsed().compareTo(timeout) > 0) {
                 query.stop(
                         ErrorCode.CANCELLED, "The query ran longer than " + GatewaySetting.QUERY_TIMEOUT.key() + ".");
-            } else if (users.isPresent() && !users.get().hasKeptToken(user, query.elapsed())) {
-                query.stop(ErrorCode.BAD_CREDENTIALS, "The token of " + user + " has been revoked or replaced.");
+            } else if (!stillHas(user, query.token())) {
+                query.stop(ErrorCode.BAD_CREDENTIALS, lostToken(user));
             }
         }
+    }
+
+    private boolean stillHas(String user, RequestToken token) {
+        return users.map(known -> known.stillHas(user, token)).orElse(true);
+    }
+
+    private static String lostToken(String user) {
+        return "The token of " + user + " has been revoked or replaced.";
     }
 
     private void every(Duration period, PeriodicTask task) {

@@ -4,6 +4,7 @@ import hypercube.core.report.QueryEstimate;
 import hypercube.core.report.QueryReport;
 import hypercube.core.report.ReductionReport;
 import hypercube.gateway.CodedFailure;
+import hypercube.gateway.access.RequestToken;
 import hypercube.spark.QueryStats;
 import hypercube.store.error.ErrorCode;
 import java.time.Duration;
@@ -48,6 +49,7 @@ public final class TrackedQuery {
     private final QuerySubmission request;
     private final String session;
     private final Optional<Instant> deadline;
+    private final RequestToken token = RequestToken.ofThisThread();
     private final Instant arrived = Instant.now();
     private final long arrivedNanos = System.nanoTime();
     private final Map<String, Object> facts = new ConcurrentHashMap<>();
@@ -76,6 +78,10 @@ public final class TrackedQuery {
 
     public QuerySubmission request() {
         return request;
+    }
+
+    RequestToken token() {
+        return token;
     }
 
     String session() {

@@ -3,10 +3,12 @@ package hypercube.gateway.server;
 import com.google.common.util.concurrent.RateLimiter;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.access.RequestGuard;
+import hypercube.gateway.access.RequestToken;
 import hypercube.gateway.access.User;
 import hypercube.gateway.internals.ConnectSession;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.PlanningGuard;
+import hypercube.gateway.sql.PositionalParameters;
 import hypercube.store.catalog.VersionScope;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -77,7 +79,10 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
                     boolean onlyAnalyses = accepted instanceof AnalyzePlanRequest;
                     Runnable handler = super::onHalfClose;
                     try (var scope = VersionScope.open(spark)) {
-                        PlainQueryInterceptor.during(onlyAnalyses ? () -> PlanningGuard.during(handler) : handler);
+                        RequestToken.during(
+                                tokenIn(headers),
+                                () -> PlainQueryInterceptor.during(
+                                        onlyAnalyses ? () -> PlanningGuard.during(handler) : handler));
                     }
                 }
             }
@@ -91,8 +96,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
     private boolean passes(ServerCall<?, ?> call, Metadata headers, Consumer<Optional<User>> step) {
         Optional<User> user = Optional.empty();
         try {
-            String token = Objects.requireNonNullElse(headers.get(AUTHORIZATION), "");
-            user = serverContext.users().map(users -> users.authenticate(token.replaceFirst("^Bearer ", "")));
+            user = serverContext.users().map(users -> users.authenticate(tokenIn(headers)));
             step.accept(user);
             return true;
         } catch (CodedException refusal) {
@@ -104,15 +108,20 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
         }
     }
 
+    private static String tokenIn(Metadata headers) {
+        return Objects.requireNonNullElse(headers.get(AUTHORIZATION), "").replaceFirst("^Bearer ", "");
+    }
+
     private Message letIn(Message request, Optional<User> user) {
         var contextField = request.getDescriptorForType().findFieldByName("user_context");
         String name = user.map(User::name).orElse(sessionOf(request).user());
         Message own = request.toBuilder()
                 .setField(contextField, UserContext.newBuilder().setUserId(name).build())
                 .build();
-        serverContext.audit().received(name, own);
+        serverContext.audit().received(user.orElse(User.operator(name)), own);
         user.filter(known -> !known.mayDoAnything())
                 .ifPresent(analyst -> new RequestGuard(analyst, serverContext.pathGuard()).check(own));
+        PositionalParameters.checkRequest(own);
         if (own instanceof AnalyzePlanRequest) {
             PlanningGuard.checkAnalysisRequest(own);
         }

@@ -46,7 +46,8 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
                 return NameParameterizedQuery$.MODULE$.apply(parsePlan(sql), named.params());
             }
         }
-        return statement(spark.parsePlanWithParameters(sql, context));
+        ParameterGuard.check(context);
+        return statement(spark.parsePlanWithParameters(sql, PositionalParameters.inOrder(context)));
     }
 
     @Override

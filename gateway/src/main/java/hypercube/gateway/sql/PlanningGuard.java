@@ -1,10 +1,10 @@
 package hypercube.gateway.sql;
 
 import hypercube.gateway.access.ParsedPlanWalker;
+import hypercube.gateway.access.RequestWalker;
 import hypercube.spark.StatementKind;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
-import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.spark.connect.proto.Catalog;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedExecuteImmediate;
@@ -23,18 +23,13 @@ public final class PlanningGuard {
     private PlanningGuard() {}
 
     /** Refuses an analysis request that would change the catalog. Its SQL is checked {@link #during} its handling. */
-    public static void checkAnalysisRequest(Message message) {
-        if (message instanceof Catalog catalog
-                && !READS_CATALOG.matcher(catalog.getCatTypeCase().name()).matches()) {
-            throw notAQuery();
-        }
-        for (Object field : message.getAllFields().values()) {
-            for (Object value : field instanceof List<?> values ? values : List.of(field)) {
-                if (value instanceof Message inner) {
-                    checkAnalysisRequest(inner);
-                }
+    public static void checkAnalysisRequest(Message request) {
+        RequestWalker.forEachMessage(request, message -> {
+            if (message instanceof Catalog catalog
+                    && !READS_CATALOG.matcher(catalog.getCatTypeCase().name()).matches()) {
+                throw notAQuery();
             }
-        }
+        });
     }
 
     /** Handles an analysis request on this thread, whose parser accepts only queries meanwhile. */

@@ -47,6 +47,7 @@ record Procedure(String name, String description, UserRole role, List<ProcedureP
         ServerContext serverContext = ServerContext.current();
         var session = SparkSession.active();
         var call = new ProcedureCall(serverContext, session, serverContext.caller(session), this, arguments);
+        serverContext.requireToken(call.user(), name);
         if (role == UserRole.OPERATOR && !call.user().mayDoAnything()) {
             throw serverContext
                     .audit()

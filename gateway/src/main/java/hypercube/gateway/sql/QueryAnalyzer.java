@@ -17,6 +17,7 @@ import org.apache.spark.sql.catalyst.parser.ParseException;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.internal.SQLConf;
 
 /** Turns SQL into an analysed query. Spark runs a command as soon as it has analysed one, so those are kept out. */
 final class QueryAnalyzer {
@@ -38,7 +39,9 @@ final class QueryAnalyzer {
         }
         LogicalPlan parsed = parse(call.session(), sql);
         audited(call, () -> StatementGuard.check(BATCH_AUTHOR, parsed));
-        Dataset<Row> query = analyse(call.session(), parsed);
+        SQLConf withoutHints = call.session().sessionState().conf().clone();
+        withoutHints.setConfString(SQLConf.DISABLE_HINTS().key(), "true");
+        Dataset<Row> query = SQLConf.withExistingConf(withoutHints, () -> analyse(call.session(), parsed));
         var guard = new AnalysedPlanGuard(BATCH_AUTHOR, call.serverContext().pathGuard());
         audited(call, () -> guard.check(query.queryExecution().analyzed()));
         return query;

@@ -37,6 +37,7 @@ import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.MapType;
+import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.types.TimestampType;
 import org.apache.spark.unsafe.types.UTF8String;
@@ -102,7 +103,7 @@ final class SessionProcedures {
 
     private static Row variable(VariableDefinition variable) {
         String name = quoteIdentifier(variable.identifier().name());
-        DataType type = variable.currentValue().dataType();
+        DataType type = withoutComments(variable.currentValue().dataType());
         return value(
                 "variable " + variable.identifier().name(),
                 List.of(
@@ -112,6 +113,22 @@ final class SessionProcedures {
                                 .formatted(
                                         name, constant(variable.currentValue().value(), type))),
                 "DROP TEMPORARY VARIABLE " + name);
+    }
+
+    /** A field's comment may come from another's file, and Spark does not escape its backslashes when it writes SQL. */
+    private static DataType withoutComments(DataType type) {
+        if (type instanceof ArrayType array) {
+            return new ArrayType(withoutComments(array.elementType()), array.containsNull());
+        } else if (type instanceof MapType map) {
+            return new MapType(
+                    withoutComments(map.keyType()), withoutComments(map.valueType()), map.valueContainsNull());
+        } else if (type instanceof StructType struct) {
+            return new StructType(Stream.of(struct.fields())
+                    .map(field -> DataTypes.createStructField(
+                            field.name(), withoutComments(field.dataType()), field.nullable()))
+                    .toArray(StructField[]::new));
+        }
+        return type;
     }
 
     private static Stream<Row> views(SessionCatalog catalog) {

@@ -2,11 +2,14 @@ package hypercube.gateway.query;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.gateway.access.User;
+import hypercube.gateway.access.UserRole;
+import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +31,37 @@ class AuditLogTest {
     }
 
     @Test
+    void aLongTextIsLoggedWholeInShortLines(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("audit.jsonl");
+        String text = "\uD83D\uDE00".repeat(AuditLog.LINE_CHARS) + " the end";
+        new AuditLog("m1", Optional.of(file), line -> line).started(queryOf(analyst("ann"), text));
+
+        var parts = Files.readAllLines(file).stream()
+                .map(line -> Json.read(line, JsonNode.class).get("text").asText())
+                .toList();
+        assertTrue(parts.stream().allMatch(part -> part.length() <= AuditLog.LINE_CHARS));
+        assertEquals(text, String.join("", parts).replace("...", ""));
+    }
+
+    @Test
+    void anAnalystCanFillTheLogOnlySoFar(@TempDir Path folder) throws IOException {
+        Path file = folder.resolve("audit.jsonl");
+        String text = "x".repeat(2 * AuditLog.LINE_CHARS);
+        var log = new AuditLog("m1", Optional.of(file), line -> line, text.length());
+        log.started(queryOf(analyst("ann"), text));
+        long bytes = Files.size(file);
+
+        assertRefused(ErrorCode.LIMIT_REACHED, log, queryOf(analyst("ann"), text));
+        assertRefused(ErrorCode.BAD_SQL, log, queryOf(analyst("bob"), "x".repeat(AuditLog.MOST_CHARS + 1)));
+        log.did("ann", "quoting", Map.of("message", text));
+        assertTrue(Files.size(file) < bytes + AuditLog.LINE_CHARS + 1000);
+
+        log.started(queryOf(analyst("ann"), "SELECT 1"));
+        log.started(queryOf(analyst("bob"), text));
+        log.started(queryOf(User.operator("scheduler"), text + text));
+    }
+
+    @Test
     void halfOfACharacterSpoilsNeitherItsLineNorTheNext(@TempDir Path folder) throws IOException {
         Path file = folder.resolve("audit.jsonl");
         var log = new AuditLog("m1", Optional.of(file), text -> text);
@@ -39,5 +73,19 @@ class AuditLogTest {
                         .map(line ->
                                 Json.read(line, JsonNode.class).get("action").asText())
                         .toList());
+    }
+
+    private static void assertRefused(ErrorCode code, AuditLog log, TrackedQuery query) {
+        assertEquals(
+                code,
+                assertThrows(CodedException.class, () -> log.started(query)).code());
+    }
+
+    private static User analyst(String name) {
+        return new User(name, UserRole.ANALYST, 1, 1);
+    }
+
+    private static TrackedQuery queryOf(User user, String text) {
+        return new TrackedQuery(new QuerySubmission("1", user, user.name(), "run", text, false), "", Optional.empty());
     }
 }

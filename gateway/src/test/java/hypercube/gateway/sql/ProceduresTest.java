@@ -234,6 +234,18 @@ class ProceduresTest {
     }
 
     @Test
+    void aFieldsCommentIsNeverRestoredAsSql() {
+        SparkSession first = session.newSession();
+        SparkSession second = session.newSession();
+        first.sql("DECLARE held = CAST(array(struct(7)) AS ARRAY<STRUCT<a: INT COMMENT '\\\\\\'>> DEFAULT NULL --'>>)");
+        Row state = first.sql("CALL session_state()")
+                .where("item = 'variable held'")
+                .first();
+        state.<String>getList(2).forEach(second::sql);
+        assertEquals(7, second.sql("SELECT held[0].a").first().getInt(0));
+    }
+
+    @Test
     @Tag("slow")
     void aLargeResultIsFetchedInOrder() throws IOException {
         String sql = "SELECT id FROM range(0, 4000000, 1, 4) WHERE id DIV 1000000 IN (1, 3) OR id % 1000 = 0";

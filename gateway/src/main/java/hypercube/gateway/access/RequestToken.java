@@ -1,0 +1,29 @@
+package hypercube.gateway.access;
+
+/**
+ * The token with which a request came, as its hash. A request may be analysed for long before it does anything, and by
+ * then its user may have another token.
+ */
+public record RequestToken(String hash) {
+    /** Spark Connect makes an execution's thread while it handles the request, so that thread inherits this. */
+    private static final ThreadLocal<RequestToken> SERVED = new InheritableThreadLocal<>() {
+        @Override
+        protected RequestToken initialValue() {
+            return new RequestToken("");
+        }
+    };
+
+    public static void during(String token, Runnable request) {
+        SERVED.set(new RequestToken(UserRegistry.hash(token)));
+        try {
+            request.run();
+        } finally {
+            SERVED.remove();
+        }
+    }
+
+    /** Only for a request's own threads. One in a pool has the token of whichever request made it. */
+    public static RequestToken ofThisThread() {
+        return SERVED.get();
+    }
+}
