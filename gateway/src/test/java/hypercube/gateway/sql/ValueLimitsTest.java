@@ -93,6 +93,7 @@ class ValueLimitsTest {
             SELECT hex(lpad(x'01', int(id), x'ff')) FROM range(3, 4)                              # FFFF01
             SELECT hex(lpad(x'01', n, x'ff')) FROM VALUES (3) AS t(n)                             # FFFF01
             SELECT size(sequence(DATE'2020-01-01', DATE'2020-01-01' + int(id))) FROM range(3, 4)  # 4
+            SELECT get(sequence(1L, 5000L), 9000)                                                 # null
             SELECT size(sequence(id, 1)) FROM range(3, 4)                                         # 3
             SELECT concat_ws(s, NULL, 'a', array('b')) || upper(s) FROM VALUES ('x') AS t(s)      # axbX
             SELECT string(transform(array(1, 2), i -> repeat(string(i), i)))                      # [1, 22]

@@ -113,7 +113,8 @@ final case class BoundedCall(child: Expression) extends BoundedValue {
       Object $boxed = null;
       $compute
       boolean ${result.isNull} = $boxed == null;
-      ${CodeGenerator.javaType(dataType)} ${result.value} = (${CodeGenerator.boxedType(dataType)}) $boxed;""")
+      ${CodeGenerator.javaType(dataType)} ${result.value} = ${CodeGenerator.defaultValue(dataType)};
+      if (!${result.isNull}) ${result.value} = (${CodeGenerator.boxedType(dataType)}) $boxed;""")
     if (isConstant) {
       unboxing(s"$boxed = ${context.addReferenceObj("constant", this, classOf[Expression].getName)}.eval(null);")
     } else if (checked.isEmpty || forecast.exists(_.isUpperBound)) measuringCode(context, measured)
