@@ -51,9 +51,7 @@ The test now runs in the full suite, as does the one that writes 500 million row
 A whole night of 200 queries over 6 million transfers, with its resident tables, also completes in one process that is driver and
 executor at once, on four cores and a heap of 1,300 MiB. At most 691 MiB were left after a full collection. Its answers were not checked.
 
-## Still not reserved
+## Mended later
 
-- An index is reckoned as if each key had two rows. With unique keys its hash table is twice that.
-- To spread equal rows the same way in any order, `DuplicateRowCounter` counts the distinct rows of one split that have a heavy key or no
-  key: 16 to 32 bytes each. That is bounded only by the size of a split.
-- A fetch is sized by its cell's average share of a mapper's output, so data that is sorted by a band can overfill the buffer.
+Three more things were not reserved then: the index of unique keys, the count of a split's rows, and a fetch of sorted data.
+[They are now](bug-memory-that-nobody-reserved.md).

@@ -51,6 +51,23 @@ class GuessedSizesTest {
         assertEquals(1, heavyKeysOf("id >= 16000"), "The hub is missed");
     }
 
+    /** The cell would hold 20 MB of memos, which no table has. */
+    @Test
+    void aSingleCellHoldsNoValuesOfUnknownSize() {
+        spark.conf().set("spark.hypercube.cellMemory", 1_000_000);
+        Snapshots.define(spark, "t", "SELECT id AS src, id * 7 % 1000 AS dst, 'x' || id AS name FROM range(1000)");
+        var sql =
+                "SELECT max(length(a.memo || b.src)) FROM (SELECT dst, %s AS memo FROM t) a JOIN t b ON a.dst = b.src";
+        assertEquals(1, Outcome.inABatch(spark, sql.formatted("upper(name)")).singleCells());
+        assertEquals(0, Outcome.of(spark, sql.formatted("repeat(name, 5000)")).singleCells());
+
+        Snapshots.define(spark, "later", "SELECT id, repeat('x', 20000) AS memo FROM range(1000)");
+        var lookup =
+                "SELECT max(length(%s || b.src)) FROM t a JOIN t b ON a.dst = b.src JOIN later ON later.id = b.dst";
+        assertEquals(1, Outcome.of(spark, lookup.formatted("later.id")).singleCells());
+        assertEquals(0, Outcome.of(spark, lookup.formatted("later.memo")).singleCells());
+    }
+
     /** The gateway could not hold what they gather. */
     @Test
     void whatAnAggregateGathersIsNotCopied() {

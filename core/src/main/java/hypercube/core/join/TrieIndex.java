@@ -18,8 +18,8 @@ public final class TrieIndex {
     /** A run of at most this many rows is quicker to test than to sort by a measure and search. */
     static final int SHORT_RUN = 8;
 
-    /** A row's position, its fingerprint, and its part of the hash table when a key has two rows. */
-    private static final int OVERHEAD_BYTES = 22;
+    /** A row's position, its fingerprint, and its part of the hash table if no other row has its key. */
+    private static final int OVERHEAD_BYTES = 38;
 
     /** Rows that take no more than this, by {@link #rowBytes}, have few enough keys for the hash table. */
     public static final long MAX_BYTES = (2L * Long.BYTES + OVERHEAD_BYTES) * KeyHashTable.MAX_KEYS;

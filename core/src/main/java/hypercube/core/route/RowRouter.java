@@ -5,12 +5,14 @@ import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.InputChunk;
 import hypercube.core.tile.RowSets;
 import hypercube.core.tile.WordHash;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Applies one routing group of a routing to the chunks of one split. */
-public final class RowRouter {
+public final class RowRouter implements AutoCloseable {
     /** Hears of each tile that a row belongs to, once. */
     public interface Destinations {
         void add(int tile, int row, long mask);
@@ -27,7 +29,7 @@ public final class RowRouter {
     /** By band axis and atom. */
     private final Band.Reach[][] reaches;
 
-    private final DuplicateRowCounter occurrences = new DuplicateRowCounter();
+    private final DuplicateRowCounter occurrences;
     /** Where the row in hand goes by its keys, and by its bands; it goes to every sum of one from each. */
     private final int[] byKeys;
 
@@ -36,7 +38,8 @@ public final class RowRouter {
     private int keyCount;
     private int refined;
 
-    public RowRouter(RoutingGroup group, int split) {
+    public RowRouter(RoutingGroup group, int split, Supplier<Path> scratchFile) {
+        this.occurrences = new DuplicateRowCounter(scratchFile);
         this.group = group;
         this.split = split;
         this.axes = group.axes().toArray(RoutingAxis[]::new);
@@ -78,6 +81,11 @@ public final class RowRouter {
                 bandMasks[offset] = 0;
             }
         }
+    }
+
+    @Override
+    public void close() {
+        occurrences.close();
     }
 
     private void placeByKeys(ColumnarRows rows, int row, long mask) {

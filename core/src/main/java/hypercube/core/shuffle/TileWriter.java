@@ -7,11 +7,13 @@ import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.InputChunk;
 import hypercube.core.tile.TileBlockWriter;
 import hypercube.core.tile.WordHash;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The map side: routes the rows of some splits, and packs each once into a block of its tile. */
 public final class TileWriter {
@@ -27,6 +29,7 @@ public final class TileWriter {
     private final TileRouting routing;
     private final int blockRows;
     private final int segmentBytes;
+    private final Supplier<Path> scratchFile;
     private final Segments segments;
     private final TileTotals totals;
     private final TileBlockWriter blocks = new TileBlockWriter();
@@ -41,7 +44,9 @@ public final class TileWriter {
     private long[] sortedMasks = new long[0];
     private int routed;
 
-    public TileWriter(TileRouting routing, int blockRows, int segmentBytes, Segments segments) {
+    public TileWriter(
+            TileRouting routing, int blockRows, int segmentBytes, Supplier<Path> scratchFile, Segments segments) {
+        this.scratchFile = scratchFile;
         this.routing = routing;
         this.blockRows = blockRows;
         this.segmentBytes = segmentBytes;
@@ -54,23 +59,28 @@ public final class TileWriter {
         List<RoutingGroup> groups = routing.groups().stream()
                 .filter(group -> group.source() == source)
                 .toList();
-        List<RowRouter> routers =
-                groups.stream().map(group -> new RowRouter(group, split)).toList();
+        List<RowRouter> routers = groups.stream()
+                .map(group -> new RowRouter(group, split, scratchFile))
+                .toList();
         digest = 0;
-        chunks.forEachRemaining(chunk -> {
-            for (int index = 0; index < groups.size(); index++) {
-                RoutingGroup group = groups.get(index);
-                routers.get(index).route(chunk, (tile, row, mask) -> {
-                    if (routed == tiles.length) {
-                        makeRoom(group, chunk.rows());
-                    }
-                    tiles[routed] = tile;
-                    rows[routed] = row;
-                    masks[routed++] = mask;
-                });
-                pack(group, chunk.rows());
-            }
-        });
+        try {
+            chunks.forEachRemaining(chunk -> {
+                for (int index = 0; index < groups.size(); index++) {
+                    RoutingGroup group = groups.get(index);
+                    routers.get(index).route(chunk, (tile, row, mask) -> {
+                        if (routed == tiles.length) {
+                            makeRoom(group, chunk.rows());
+                        }
+                        tiles[routed] = tile;
+                        rows[routed] = row;
+                        masks[routed++] = mask;
+                    });
+                    pack(group, chunk.rows());
+                }
+            });
+        } finally {
+            routers.forEach(RowRouter::close);
+        }
         return digest;
     }
 

@@ -11,12 +11,14 @@ import hypercube.core.stats.StatisticsRequest;
 import hypercube.core.tile.InputChunk;
 import hypercube.core.tile.RowSets;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -82,6 +84,9 @@ public final class Splits implements InputScanner {
                         routing,
                         blockRows,
                         1 << 24,
+                        () -> Path.of(
+                                System.getProperty("java.io.tmpdir"),
+                                UUID.randomUUID().toString()),
                         (tileBytes, blocks) -> mapped.segments.add(byTile(tileBytes, blocks)));
                 writer.write(
                         source,

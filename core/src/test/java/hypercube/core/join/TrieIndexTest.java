@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.query.Atom;
+import hypercube.core.query.JoinQuery;
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.ParallelLoop;
 import hypercube.core.tile.WordColumn;
@@ -49,6 +51,21 @@ class TrieIndexTest {
                 IllegalArgumentException.class,
                 () -> new KeyHashTable(new long[0], new int[] {0, 0}, 1 << 29, ParallelLoop.UNCANCELLABLE));
         assertTrue(refusal.getMessage().contains("536,870,912 distinct keys"), refusal::getMessage);
+    }
+
+    @Test
+    void anIndexOfUniqueKeysTakesNoMoreThanIsReservedForIt() throws IllegalAccessException, NoSuchFieldException {
+        var keys = new WordColumn(LongStream.range(0, ROWS).toArray(), null, null);
+        var shape = new IndexSchema(List.of(IndexSchema.IndexColumn.key(0)), 1, true, 1, List.of(), null);
+        var index =
+                new TrieIndex(new ColumnarRows(ROWS, new WordColumn[] {keys}), 0, shape, ParallelLoop.UNCANCELLABLE);
+        var table = KeyHashTable.class.getDeclaredField("table");
+        table.setAccessible(true);
+        long words = index.indexColumns[0].length + ((long[]) table.get(index.firstKeys)).length;
+
+        var atom = new Atom("t", 0, List.of(new Atom.Key(0, 0)), List.of(0), true);
+        var query = new JoinQuery(List.of(atom, atom), List.of("key"), List.of(), List.of());
+        assertTrue(Long.BYTES * words + Integer.BYTES * index.rows.length <= ROWS * TrieIndex.rowBytes(query, 1));
     }
 
     @Test

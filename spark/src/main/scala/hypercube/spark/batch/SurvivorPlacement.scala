@@ -3,7 +3,7 @@ package hypercube.spark.batch
 import hypercube.core.reduce.ReductionResult
 import hypercube.spark.recognise.{FlattenedJoins, TableRead}
 import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock, OpenedPlan, PossibleErrors}
-import org.apache.spark.sql.catalyst.expressions.{Equality, Expression}
+import org.apache.spark.sql.catalyst.expressions.{Equality, Expression, UnsafeRow}
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, LeafNode, LocalRelation, LogicalPlan}
 
 /**
@@ -47,13 +47,14 @@ private final class SurvivorPlacement(
   }
 
   /** The paths were counted only along links, so an input that none ties to the largest must be a small table. */
-  def isSingleCell(block: OpenBlock): Boolean = cellBytes >= 0 && block.children.forall(fitsOneTask) && {
-    val largest = OpenedPlan.scansOf(block.children.maxBy(rowsOf)).map(_.number).toSet
-    val tied = components.filter(_.exists(largest)).foldLeft(largest)(_ ++ _)
-    block.children.forall { input =>
-      rowsOf(input) <= SmallTableRows || OpenedPlan.scansOf(input).exists(scan => tied(scan.number))
-    }
-  } && !mayFailEarly(block)
+  def isSingleCell(block: OpenBlock): Boolean = cellBytes >= 0 && block.children.forall(fitsOneTask) &&
+    !block.inputs.exists(GrowingRows.existIn) && {
+      val largest = OpenedPlan.scansOf(block.children.maxBy(rowsOf)).map(_.number).toSet
+      val tied = components.filter(_.exists(largest)).foldLeft(largest)(_ ++ _)
+      block.children.forall { input =>
+        rowsOf(input) <= SmallTableRows || OpenedPlan.scansOf(input).exists(scan => tied(scan.number))
+      }
+    } && !mayFailEarly(block)
 
   /**
    * A block evaluates each input's keys and filters on all of that input's rows, where Spark's joins might have removed
@@ -77,6 +78,8 @@ private final class SurvivorPlacement(
 
   private def fitsOneTask(plan: LogicalPlan): Boolean = plan match {
     case scan: NumberedScan if atomOf.contains(scan.number) => isGathered(scan)
+    // Nobody has measured the strings of a table that is not laid out.
+    case scan: NumberedScan if !scan.output.forall(column => UnsafeRow.isMutable(column.dataType)) => false
     case leaf: LeafNode => rowsOf(leaf) <= SmallTableRows
     case block: OpenBlock => isSingleCell(block)
     case _ => plan.children.forall(fitsOneTask)
@@ -90,9 +93,10 @@ private final class SurvivorPlacement(
     case _ => plan.children.map(rowsOf).sum
   }
 
-  private def bytesOf(atom: Int): Double =
-    result.atoms.get(atom).rows.toDouble * (IndexBytes + 8 * planner.columns(atom).length) + StringCopies * stringBytes(
-      atom)
+  private def bytesOf(atom: Int): Double = {
+    val rowBytes = IndexBytes + java.lang.Long.BYTES * planner.columns(atom).length
+    result.atoms.get(atom).rows.toDouble * rowBytes + StringCopies * stringBytes(atom)
+  }
 }
 
 private object SurvivorPlacement {

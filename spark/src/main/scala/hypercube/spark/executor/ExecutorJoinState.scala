@@ -1,6 +1,7 @@
 package hypercube.spark.executor
 
 import java.lang.ref.SoftReference
+import java.nio.file.Path
 import java.util.{BitSet, Collections, WeakHashMap}
 import java.util.concurrent.{CancellationException, ConcurrentHashMap}
 
@@ -28,6 +29,8 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
   @volatile private var dropped = false
 
   private[executor] def buffers: ShuffleBuffers = runtime.buffers
+
+  private[executor] def scratchFile(): Path = runtime.storage.scratchFile()
 
   private[executor] def server: ShuffleServer = runtime.files.here
 

@@ -90,6 +90,7 @@ final case class MapPass(routing: TileRouting, blockRows: Int, dryRun: Boolean) 
       routing,
       blockRows,
       bufferBytes,
+      () => round.scratchFile(),
       (tileBytes, blocks) => if (!dryRun) segments += round.writeSegment(tileBytes, blocks.asScala))
     val digests = splits.map { case (split, chunks) =>
       split -> writer.write(scanTask.sourceOf(split), split, chunks.asJava)

@@ -1,13 +1,13 @@
 package hypercube.spark.executor
 
 import java.util.BitSet
-import java.util.concurrent.{LinkedBlockingQueue, Semaphore, ThreadLocalRandom, TimeUnit}
+import java.util.concurrent.{Semaphore, ThreadLocalRandom, TimeUnit}
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
-import hypercube.core.shuffle.TileBuffer
+import hypercube.core.shuffle.{ArrivalQueue, TileBuffer}
 import hypercube.core.tile.{CorruptBlockException, TileBlock}
 import hypercube.core.shuffle.FetchManifest.TileRange
 import org.apache.spark.TaskContext
@@ -129,7 +129,10 @@ private final class TileFetcher(
 
     private val wanted = batch.map(new Pending(_))
     private val pending = mutable.Map.from(wanted.map(open => open.output.id -> open))
-    private val pieces = new LinkedBlockingQueue[(Pending, TileRange, Try[Array[Byte]])]
+
+    /** Requests are sized by the cell's average share, but one stretch of sorted data may be all for this cell. */
+    private val pieces =
+      new ArrivalQueue[(Pending, TileRange, Try[Array[Byte]])](bufferBytes, _._3.fold(_ => 0L, _.length))
 
     /** By server, the pieces that have been taken off the queue. */
     private val taken = batch.map(_.server -> new Semaphore(0)).toMap
@@ -148,7 +151,10 @@ private final class TileFetcher(
             taken(open.output.server).release()
         }
       }
-    } finally over = true
+    } finally {
+      over = true
+      pieces.close()
+    }
 
     private def segmentsOf(outputs: Seq[Pending]): Seq[(Long, Pending)] =
       outputs.flatMap(open => open.output.segments.map(_ -> open))

@@ -1,5 +1,6 @@
 package hypercube.store.catalog;
 
+import hypercube.store.table.DecodedSizes;
 import hypercube.store.table.SnapshotContents;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.table.SplitPlanner;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -16,6 +18,7 @@ import java.util.stream.IntStream;
 import org.apache.spark.paths.SparkPath;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.catalyst.util.QuotingUtils;
 import org.apache.spark.sql.connector.read.Batch;
 import org.apache.spark.sql.connector.read.InputPartition;
@@ -107,7 +110,30 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
     @Override
     public Statistics estimateStatistics() {
         long rows = files().stream().mapToLong(SnapshotContents.File::rows).sum();
-        return new Size(OptionalLong.of(rows * Math.max(1, readSchema.defaultSize())), OptionalLong.of(rows));
+        long guessed = rows * Math.max(1, readSchema.defaultSize());
+        boolean mayBeBroadcast = rows <= SQLConf.get().autoBroadcastJoinThreshold() / Long.BYTES;
+        return new Size(
+                OptionalLong.of(mayBeBroadcast ? Math.max(guessed, wideBytes()) : guessed), OptionalLong.of(rows));
+    }
+
+    /** What the columns of no fixed width take. Spark would guess 20 bytes for a string, and one element for an array. */
+    private long wideBytes() {
+        Set<String> wide = Arrays.stream(readSchema.fields())
+                .filter(field -> !UnsafeRow.isMutable(field.dataType()))
+                .map(field -> field.name().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet());
+        long bytes = 0;
+        for (SnapshotContents.File file : wide.isEmpty() ? List.<SnapshotContents.File>of() : files()) {
+            OptionalLong own = DecodedSizes.of(
+                    table.store().snapshots().pathOf(file),
+                    wide,
+                    SparkSession.active().sessionState()::newHadoopConf);
+            if (own.isEmpty()) {
+                return SQLConf.get().defaultSizeInBytes();
+            }
+            bytes += own.getAsLong();
+        }
+        return bytes;
     }
 
     @Override
