@@ -9,7 +9,7 @@ their width, and told Spark that a string has 20 bytes.
 **Fix.** After a reduction, the members add up the bytes of the survivors' strings. That figure decides on the single cell, and is in the scan's
 statistics. A chunk of survivors has at most 4 MiB of strings, and the sample of a layout that goes to the driver 16 MiB.
 
-An input that computes a value of unknown size, as `repeat` does, rules the single cell out (`GrowingRows`). So does a table with
+An input that computes a value of unknown size, as `repeat` does, rules the single cell out, since it may also fail. So does a table with
 strings that is not laid out. Such a block gets a grid, which is slower.
 
 **Test.** `GuessedSizesTest.aSingleCellIsSizedByItsOwnRows`, `aSingleCellHoldsNoValuesOfUnknownSize` and `wideSurvivorsAreReadInSmallChunksAndSayHowLargeTheyAre`.

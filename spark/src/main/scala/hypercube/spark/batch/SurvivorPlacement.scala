@@ -47,19 +47,19 @@ private final class SurvivorPlacement(
   }
 
   /** The paths were counted only along links, so an input that none ties to the largest must be a small table. */
-  def isSingleCell(block: OpenBlock): Boolean = cellBytes >= 0 && block.children.forall(fitsOneTask) &&
-    !block.inputs.exists(GrowingRows.existIn) && {
-      val largest = OpenedPlan.scansOf(block.children.maxBy(rowsOf)).map(_.number).toSet
-      val tied = components.filter(_.exists(largest)).foldLeft(largest)(_ ++ _)
-      block.children.forall { input =>
-        rowsOf(input) <= SmallTableRows || OpenedPlan.scansOf(input).exists(scan => tied(scan.number))
-      }
-    } && !mayFailEarly(block)
+  def isSingleCell(block: OpenBlock): Boolean = cellBytes >= 0 && block.children.forall(fitsOneTask) && {
+    val largest = OpenedPlan.scansOf(block.children.maxBy(rowsOf)).map(_.number).toSet
+    val tied = components.filter(_.exists(largest)).foldLeft(largest)(_ ++ _)
+    block.children.forall { input =>
+      rowsOf(input) <= SmallTableRows || OpenedPlan.scansOf(input).exists(scan => tied(scan.number))
+    }
+  } && !mayFailEarly(block)
 
   /**
    * A block evaluates each input's keys and filters on all of that input's rows, where Spark's joins might have removed
    * the row first. A grid meets such an error before its rows move, and can leave the join to Spark, but a single cell
-   * cannot. A filter that the reduction has tested has raised no error.
+   * cannot. A filter that the reduction has tested has raised no error. This also keeps out the functions that make a
+   * value of any size, as `repeat` does, since all of them may fail.
    */
   private def mayFailEarly(block: OpenBlock): Boolean = {
     val inputs = block.inputs
