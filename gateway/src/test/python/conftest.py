@@ -140,6 +140,11 @@ class SecureGateway(Gateway):
         return SparkSession.builder.remote(f"sc://localhost:{self.port}/;use_ssl=true;token={token}{more}").create()
 
 
+class ImpatientGateway(SecureGateway):
+    def settings(self):
+        return super().settings() + "spark.hypercube.gateway.workerWait=2s\nspark.ui.liveUpdate.period=0\n"
+
+
 def running(kind):
     with tempfile.TemporaryDirectory() as folder:
         started = kind(pathlib.Path(folder))
@@ -155,11 +160,11 @@ def gateway():
     yield from running(SecureGateway)
 
 
-@pytest.fixture
+@pytest.fixture(scope="module")
 def own_gateway(gateway):
-    """For a test that needs every core, and no layout but its own. The client goes on trusting the shared one's file."""
+    """For tests that need every core, and no layout but their own. The client goes on trusting the shared one's file."""
     trusted = os.environ["GRPC_DEFAULT_SSL_ROOTS_FILE_PATH"]
-    yield from running(SecureGateway)
+    yield from running(ImpatientGateway)
     os.environ["GRPC_DEFAULT_SSL_ROOTS_FILE_PATH"] = trusted
 
 

@@ -1,9 +1,10 @@
 """400 analysts at once, each with a token and a connection of their own, beside one who asks for too much."""
 
+import json
 import statistics
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from conftest import ACCOUNTS, ADMIN_TOKEN
@@ -43,6 +44,22 @@ def test_all_get_exact_answers_beside_a_greedy_user(gateway, admin, add_user):
     assert len(running) == 4
     assert len(refused) == GREEDY_QUERIES - 4 - 32 and all("[LIMIT_REACHED]" in why for why in refused)
     print(f"{ANALYSTS} answers: median {statistics.median(seconds):.1f} s, slowest {max(seconds):.1f} s")
+
+
+@pytest.mark.timeout(120)
+def test_an_analysts_endless_tasks_leave_the_night_its_cores(own_gateway):
+    admin = own_gateway.connect(ADMIN_TOKEN)
+    greedy = own_gateway.connect(admin.sql("CALL add_user('greedy')").first().token)
+    threads = ThreadPoolExecutor()
+    hog = threads.submit(greedy.sql, "CALL run('SELECT sum(hash(id)) FROM range(0, 1e15, 1, 4)')")
+    while not any(query.phase.startswith("step") for query in admin.sql("CALL queries()").collect()):
+        assert not hog.done(), hog.result()
+        time.sleep(0.1)
+
+    night = threads.submit(admin.sql, "CALL run('SELECT sum(id) FROM range(9)', analyst => 'bo')")
+    assert wait([night], timeout=60).done, "The night is starved"
+    assert json.loads(night.result().first().report)["result_rows"] == 1
+    assert "[LIMIT_REACHED]" in str(hog.exception())
 
 
 @pytest.mark.timeout(300)

@@ -7,6 +7,7 @@ import hypercube.gateway.access.RequestToken;
 import hypercube.gateway.access.ResultPathGuard;
 import hypercube.gateway.access.User;
 import hypercube.gateway.access.UserRegistry;
+import hypercube.gateway.internals.RunningJob;
 import hypercube.gateway.internals.SparkMasterClient;
 import hypercube.gateway.result.FileTransferArea;
 import hypercube.store.disk.LocationParser;
@@ -86,6 +87,9 @@ public final class ServerContext {
             serverContext.every(Duration.ofMillis(500), serverContext::stopOverdue);
             serverContext.every(
                     Duration.ofHours(1), () -> serverContext.transferArea().sweep());
+            var guard = new StarvationGuard(
+                    () -> RunningJob.allOf(spark), GatewaySetting.WORKER_WAIT.duration(serverContext.conf));
+            serverContext.every(Duration.ofSeconds(1), () -> guard.look(serverContext.queries.live()));
             users.ifPresent(known -> serverContext.every(Duration.ofSeconds(1), known::refresh));
             current = serverContext;
             return serverContext;

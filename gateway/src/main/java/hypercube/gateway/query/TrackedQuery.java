@@ -5,6 +5,7 @@ import hypercube.core.report.QueryReport;
 import hypercube.core.report.ReductionReport;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.access.RequestToken;
+import hypercube.gateway.internals.RunningJob;
 import hypercube.spark.QueryStats;
 import hypercube.store.error.ErrorCode;
 import java.time.Duration;
@@ -63,6 +64,7 @@ public final class TrackedQuery {
     private volatile QueryReport report = NO_JOIN;
     private volatile QueryEstimate estimate;
     private volatile CodedFailure failure;
+    private volatile boolean isOfNight;
 
     /**
      * How many estimates have been made, sent to a client, and taken by one. They are guarded by this, which is never
@@ -103,6 +105,19 @@ public final class TrackedQuery {
 
     public Duration elapsed() {
         return took != null ? took : Duration.ofNanos(System.nanoTime() - arrivedNanos);
+    }
+
+    /** Says that an operator runs it for an analyst, as a night does. */
+    public void markAsOfNight() {
+        isOfNight = true;
+    }
+
+    boolean isOfNight() {
+        return isOfNight;
+    }
+
+    boolean owns(RunningJob job) {
+        return stageProgress != null && stageProgress.jobGroup().equals(job.group());
     }
 
     /** Adds a field to the report, such as the version read. */

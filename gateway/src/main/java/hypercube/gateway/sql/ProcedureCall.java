@@ -68,11 +68,11 @@ record ProcedureCall(
     /** Does work for the cluster as a query of the gateway: one that can be followed and cancelled, and is audited. */
     ProcedureResult tracked(String text, QueryWork work) {
         String id = find("id", String.class).orElseGet(() -> UUID.randomUUID().toString());
-        String group = find("analyst", String.class)
-                .filter(any -> user.mayDoAnything())
-                .orElse(user.name());
+        Optional<String> analyst = find("analyst", String.class).filter(any -> user.mayDoAnything());
+        String group = analyst.orElse(user.name());
         var run = new QueryLifecycle(
                 serverContext, session, new QuerySubmission(id, user, group, procedure.name(), text, flag("announce")));
+        analyst.ifPresent(any -> run.query().markAsOfNight());
         ProcedureResult answer;
         try (var limit = run.limitPlanning()) {
             answer = work.answer(run);
