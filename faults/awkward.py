@@ -8,6 +8,7 @@ import nemesis
 import workload
 from clients.traffic import Traffic
 from history import HANG_SECONDS
+from lab import credentials
 from lab.system import run
 
 KINDS = (*layered.KINDS, "kill_executor_twice", "isolate_busy_gateway", "cut_off_clients")
@@ -74,4 +75,4 @@ class BackingUpNemesis(nemesis.Nemesis):
         build = max((root / "target/dist").glob("build-*"), key=os.path.getmtime)
         java = ("java", f"@{root}/jvm.options", "-Xmx256m", "-XX:TieredStopAtLevel=1", "-cp", f"{settings}:{build}/lib/*")
         shell = ("org.apache.hadoop.fs.FsShell", "-fs", f"hdfs://{namenode}:{NAMENODE_PORT}")
-        return run("timeout", HANG_SECONDS, *java, *shell, *words)
+        return run("env", *credentials.hadoop_variables(), "timeout", HANG_SECONDS, *java, *shell, *words)

@@ -2,14 +2,16 @@
 
 The ledger counts every copy, and the wire only those between machines: with N machines, about (N - 1) / N of them. So
 the wire must agree with that share of the ledger, must not outgrow it when an executor dies and its cell is fetched
-again, and must be idle until the estimate is out.
+again, and must be idle until the estimate is out. The engine's other paths are held by all the bytes that it reports.
 """
 
+import contextlib
 import itertools
 import json
 import time
 
 import workload
+from catalogue import PEER_PORTS
 from clients.connect import Session, call, in_background
 from lab import processes
 from lab.system import observe
@@ -19,6 +21,25 @@ SHUFFLE_PORT = 7210
 TOLERANCE = 1.1
 IDLE_SHARE = 0.01
 ROUNDS = 3
+# Those of the executors and of the driver.
+BLOCK_PORTS = "{ 7210-7213, 7230-7233 }"
+# The tasks' code, and their results for the driver, use the same ports.
+DRIVER_BYTES = 3 << 20
+SURVIVORS = """
+    SELECT max(hash(t1.id, t1.second, t1.amount, t2.id, t2.second, t2.amount))
+    FROM transfers t1 JOIN transfers t2 ON t2.src = t1.dst WHERE t1.amount >= 990 AND t2.amount >= 100"""
+STAYING = "SELECT max(hash(t.id, a.region, a.batch)) FROM transfers t JOIN accounts a ON a.account = t.src"
+OUTER = """
+    SELECT max(hash(t1.id, t1.second, t2.second, t2.amount))
+    FROM transfers t1 FULL JOIN transfers t2 ON t2.id = t1.id + 1"""
+# Each has its query, its settings, and words of the report which show that it has taken that path.
+OTHER_PATHS = {
+    "a layout is built": (SURVIVORS, {"eager": "true"}, "'layout':"),
+    "survivors, in a single cell": (SURVIVORS, {"eager": "true"}, "one task joins them all"),
+    "survivors, in a grid": (SURVIVORS, {"eager": "true", "workers": "16"}, "Semi-joins over the layout"),
+    "the largest input in place": (STAYING, {"reduce": "false", "stayRows": "1000"}, "stays where it is"),
+    "a join of Spark's": (OUTER, {"reduce": "false"}, "FULL OUTER JOIN"),
+}
 
 
 def measure(cluster, spark, victim=None, after_bytes=0):
@@ -43,6 +64,12 @@ def measure(cluster, spark, victim=None, after_bytes=0):
 def agrees_with_kernel(cluster):
     if "network" not in cluster.abilities:
         raise RuntimeError("counting bytes needs root, network namespaces and nftables")
+    agreed = compare_grids(cluster) + compare_other_paths(cluster)
+    print(f"{agreed.count(True)} passed, {agreed.count(False)} failed")
+    return all(agreed)
+
+
+def compare_grids(cluster):
     spark = Session(cluster.gateways()[0])
     remote_share = 1 - 1 / len(cluster.machines)
     agreed = []
@@ -57,5 +84,35 @@ def agrees_with_kernel(cluster):
         # A dead executor's fetches count in full, so after a kill the ledger may be well above the wire.
         lowest = 0 if victim else remote_share / TOLERANCE
         agreed.append(lowest <= wire / counted <= remote_share * TOLERANCE and early <= IDLE_SHARE * counted)
-    print(f"{agreed.count(True)} passed, {agreed.count(False)} failed")
-    return all(agreed)
+    return agreed
+
+
+def compare_other_paths(cluster):
+    """Holds `network_bytes` against all that the executors exchange, on any of their ports and in either direction."""
+    agreed = []
+    print(f"\n{'':30} network_bytes  layout's port  blocks' ports")
+    for path, (sql, settings, evidence) in OTHER_PATHS.items():
+        observe(lambda: all(map(cluster.executors, cluster.machines)), "a machine has no executor", 120)
+        spark = Session(cluster.gateways()[0])
+        for name, value in settings.items():
+            spark.conf.set(f"spark.hypercube.{name}", value)
+        with counting(cluster, PEER_PORTS) as peer_bytes, counting(cluster, BLOCK_PORTS) as block_bytes:
+            if settings.get("eager"):
+                call(spark, "check", sql=sql, expect=True)
+            report = json.loads(call(spark, "run", sql=sql)[0].report)
+            counted, peers, blocks = report["network_bytes"], peer_bytes(), block_bytes()
+        took_it = evidence in str(report)
+        print(f"{path:30}{counted:14}{peers:15}{blocks:15}", "" if took_it else f"but no {evidence!r} in its report")
+        # A copy is counted at its size in memory, and travels compressed.
+        lowest = 0 if sql == STAYING else counted / TOLERANCE
+        highest = counted * TOLERANCE
+        agreed.append(took_it and peers <= highest and lowest <= peers + blocks <= highest + DRIVER_BYTES)
+    return agreed
+
+
+@contextlib.contextmanager
+def counting(cluster, ports):
+    """Yields a function that totals the bytes between machines, to or from these ports."""
+    links, watching = list(itertools.permutations(cluster.machines, 2)), cluster.network.watching
+    with watching(links, f"tcp sport {ports}") as served, watching(links, f"tcp dport {ports}") as pushed:
+        yield lambda: served("bytes") + pushed("bytes")

@@ -14,13 +14,17 @@ UNCOUNTED = (
 )
 # The longest come first.
 SIDE_BY_SIDE = (
+    f"layered --seed 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor {UNCOUNTED}",
     f"strike --seed 1 --machines 4 --transfers 300000 --seconds 80 {UNCOUNTED}",
+    f"layouts --seed 1 --machines 4 --transfers 100000 --faults 3 --kinds kill_executor {UNCOUNTED}",
     "ledger",
     # This seed aims both faults at a query that is joining.
     f"strike --seed 12 --cores 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor freeze_executor {UNCOUNTED}",
     "succession --machines 4 --transfers 100000",
     "selftest",
 )
+# It measures the processor time that the executors get, so no other cluster may compete for that.
+ALONE = "cancellation --short --machines 4 --transfers 300000"
 CORES_FOR_A_RUN = 12
 BYTES_FOR_A_RUN = 20 << 30
 
@@ -31,6 +35,7 @@ def passes(can_count_bytes):
     commands = [command for command in SIDE_BY_SIDE if can_count_bytes or command != "ledger"]
     with concurrent.futures.ThreadPoolExecutor(2 if has_room_for_two else 1) as pool:
         passed = dict(zip(commands, pool.map(run, commands)))
+    passed[ALONE] = run(ALONE)
     for command in (command for command in passed if not passed[command]):
         print("FAILED: faults/run", command)
     return all(passed.values())

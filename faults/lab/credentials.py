@@ -26,5 +26,10 @@ def hdfs_web_headers():
     return {"User-Agent": hmac.digest(_read("cluster.secret").encode(), b"hdfs-web", "sha256").hex()} if _secrets else {}
 
 
+def hadoop_variables():
+    """As docs/security.md gives them for Hadoop's own tools."""
+    return [f"HADOOP_USER_NAME={_read('hdfs.password')}", "HADOOP_PROXY_USER=operator"] if _secrets else []
+
+
 def _read(name):
     return (_secrets / name).read_text().strip()
