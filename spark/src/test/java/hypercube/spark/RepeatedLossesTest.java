@@ -117,9 +117,8 @@ class RepeatedLossesTest {
     /** The mapper's file is cut short, so that a cell gets its first tiles and not its last. */
     @Test
     void aFetchThatBreaksOffCostsNoRow() {
-        var sql = """
-            SELECT count(*) FROM range(0, 3000, 1, 1) a JOIN range(0, 4000, 1, 1) b ON b.id = a.id + 1
-                                 JOIN range(0, 5000, 1, 1) c ON c.id % 100 = b.id % 100 AND c.id % 7 = a.id % 7""";
+        Snapshots.define(spark, "t", "SELECT id, id % 900 AS src, id * 7 % 800 AS dst FROM range(2000)");
+        var sql = "SELECT count(*) FROM t a JOIN t b ON b.src = a.dst JOIN t c ON c.id = b.dst AND c.dst = a.src + 1";
         var expected = Outcome.pairwise(spark, sql);
         spark.conf().set("spark.hypercube.workers", 8);
         var disk = spark.sparkContext().env().blockManager().diskBlockManager();
