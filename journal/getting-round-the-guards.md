@@ -1,8 +1,9 @@
 # Trying to get round the security fixes
 
 Someone who had written none of them tried to get round three fixes: [`rings()`](bug-rings-window-runs-commands.md),
-[a night's files](bug-night-runs-analysts-commands.md) and [HDFS](bug-hdfs-believes-strangers.md). They read our code and Spark's, and sent about 200
-requests with the stock client and its stubs to a secure gateway. Each looked for a file that a command would make, or for a secret in the answer.
+[a night's files](bug-night-runs-analysts-commands.md) and [HDFS](bug-hdfs-believes-strangers.md). They read our code and Spark's, and sent about 250
+different requests with the stock client and its stubs, to a secure gateway and to a secure cluster of three machines. Each looked for a file that a command would
+make, or for a secret in the answer. It took about 25 minutes by the clock, in three sittings, in the first of which the fixes were written too.
 
 **No way was found for an analyst to run code, read a secret or a path, or call an operator's procedure.**
 
@@ -18,6 +19,9 @@ requests with the stock client and its stubs to a secure gateway. Each looked fo
 | Much of the above as a night's query, sent by an operator, and `INSERT OVERWRITE DIRECTORY` | Refused, but for [hints](bug-night-obeyed-hints.md) |
 | Quotes in names, parameters, comments and variants | [Three became SQL](bug-data-became-sql.md), with the rights of whoever passed them |
 | The passwords of HDFS on the command lines of 38 running processes, and in folders that other users can read | None, but [the scratch folder was open](bug-scratch-open-to-other-users.md) |
+| A real night with links to the token, to `/proc` and to other links, a pipe, two statements in a file, and names such as `%2e%2e%2f` | Each failed alone, or was published in its analyst's folder |
+| HDFS's errors, plans and descriptions, as an analyst gets them | None quoted a password |
+| A stranger at HDFS: no name, `~`, `*`, a proxy user, eight more protocols, five more operations on blocks, and nine requests to every port of a machine | Refused |
 
 Reading how Spark pastes parameters also showed a wrong answer: it [mixes up five or more `?`](bug-positional-parameters-mixed-up.md).
 

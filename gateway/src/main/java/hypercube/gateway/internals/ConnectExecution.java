@@ -89,6 +89,11 @@ public final class ConnectExecution {
         return holder.request().getPlan().getRoot().getSql().getQuery();
     }
 
+    /** Whether Spark has made the last response, or the error. The thread may go on for a while. */
+    public boolean isAnswered() {
+        return holder.responseObserver().completed();
+    }
+
     /** Returns the error that the client was sent, if any. */
     public Optional<Throwable> awaitEnd() {
         Uninterruptibles.joinUninterruptibly(thread);

@@ -44,6 +44,7 @@ public final class TrackedQuery {
     }
 
     private static final Duration ANNOUNCEMENT = Duration.ofSeconds(15);
+    private static final Duration LONGEST_TIDYING = Duration.ofMinutes(1);
     private static final QueryReport NO_JOIN = new QueryReport(
             new QueryEstimate(List.of(), List.of(), List.of()), List.of(), 0, 0, 0, ReductionReport.NONE);
 
@@ -56,6 +57,7 @@ public final class TrackedQuery {
     private final Map<String, Object> facts = new ConcurrentHashMap<>();
     private final CompletableFuture<CodedFailure> stopped = new CompletableFuture<>();
 
+    private volatile BooleanSupplier answered = () -> false;
     private volatile State state = State.QUEUED;
     private volatile Duration queued;
     private volatile Duration took;
@@ -159,6 +161,18 @@ public final class TrackedQuery {
 
     public synchronized void awaitEnd(Duration wait) throws InterruptedException {
         await(wait, () -> !live());
+    }
+
+    /** For a query whose rows are streamed, so that its client has them all before it has ended here. */
+    public void answeredWhen(BooleanSupplier answered) {
+        this.answered = answered;
+    }
+
+    /** Waits for a query that has only to tidy up, so that a client with all its rows is not told that it runs. */
+    public void awaitEndIfAnswered() throws InterruptedException {
+        if (answered.getAsBoolean()) {
+            awaitEnd(LONGEST_TIDYING);
+        }
     }
 
     public boolean live() {
@@ -267,6 +281,8 @@ public final class TrackedQuery {
             took = elapsed();
             notifyAll();
         }
+        // A query that is remembered must not keep its execution's responses alive.
+        answered = () -> false;
     }
 
     private void await(Duration wait, BooleanSupplier done) throws InterruptedException {

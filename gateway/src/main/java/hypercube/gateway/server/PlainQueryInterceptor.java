@@ -78,6 +78,7 @@ final class PlainQueryInterceptor extends Rule<LogicalPlan> {
         var execution = ConnectExecution.ofThisThread(session.sparkContext());
         Consumer<QueryLifecycle> endWithIt = run -> execution.awaitEnd().ifPresentOrElse(run::fail, run::succeed);
         admit(plan, execution.id(), "query", execution.sql(), run -> {
+            run.query().answeredWhen(execution::isAnswered);
             // The limit ends with the thread.
             run.limitPlanning();
             ENDINGS.execute(() -> endWithIt.accept(run));

@@ -103,6 +103,7 @@ final class StatusProcedures {
         if (found.isPresent()) {
             TrackedQuery query = found.get();
             query.awaitEnd(ENDING);
+            query.awaitEndIfAnswered();
             return ProcedureResult.row(
                     REPORT_COLUMNS, Json.write(query.fields(query.state())), ReportFormatter.of(query));
         }

@@ -34,6 +34,19 @@ class TrackedQueryTest {
         assertEquals(200, query.status().estimate().orElseThrow().rows());
     }
 
+    @Test
+    void aQueryWhoseClientHasAllItsRowsIsWaitedFor() throws InterruptedException {
+        var query = new TrackedQuery(
+                new QuerySubmission("1", User.operator("ann"), "ann", "query", "", false), "", Optional.empty());
+        query.awaitEndIfAnswered();
+        assertTrue(query.live());
+
+        query.answeredWhen(() -> true);
+        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> query.end(Optional.empty()));
+        query.awaitEndIfAnswered();
+        assertEquals(TrackedQuery.State.COMPLETE, query.state());
+    }
+
     /** A client that was cut off meanwhile adopts the result, and has then never seen an estimate. */
     @Test
     void anAnnouncedQueryMovesNoRowUntilItsEstimateIsTaken() {
