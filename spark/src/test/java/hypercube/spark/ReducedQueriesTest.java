@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -161,7 +160,6 @@ class ReducedQueriesTest {
     }
 
     @Test
-    @KnownIssue(name = "filtered-rows-under-a-cover", failsWith = "filtered_rows")
     void aScanUnderACoverReportsTheRowsThatPassItsOwnFilters() {
         var relatives = Stream.of(5, 6, 7, 8)
                 .map(most -> COUNT + " WHERE a.id < " + most)

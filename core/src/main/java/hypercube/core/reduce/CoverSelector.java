@@ -58,6 +58,11 @@ public final class CoverSelector {
                 .filter(cover -> isCostly(query) && cover.atomsFor(query).isPresent());
     }
 
+    /** About how many of the table's rows pass the atom's own filters. A reduction under a cover sees only the cover's. */
+    public long filteredRows(ReductionPlan.Relation atom) {
+        return Math.round(selectivity.applyAsDouble(atom) * atom.tableRows());
+    }
+
     /** A reduction costs about in proportion to the rows that it starts from. */
     private boolean pays(CoveringQuery cover, List<ReductionPlan> cores) {
         return cores.size() >= FEWEST_MEMBERS

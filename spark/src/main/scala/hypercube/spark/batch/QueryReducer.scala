@@ -127,7 +127,8 @@ private[spark] final class QueryReducer(
         f"${cost.seconds}%.1f s, and take ${cost.memoryBytes}%,d bytes."
     }
     val linked = planner.plan(tables.summaries, limits(layout, coversOthers = false))
-    val cover = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty).flatMap(_.coverFor(linked).toScala)
+    val covers = coversOf(layout, generation).filter(_ => tables.temporary.isEmpty)
+    val cover = covers.flatMap(_.coverFor(linked).toScala)
     val plan = linked.withQuorums(planner.quorums(layout.mostPartners(session, _)).asJava)
     progress.reducing(ReductionCeilings.of(plan, cover.toJava, layout.definition.spec.shards))
     val start = System.nanoTime
@@ -152,7 +153,8 @@ private[spark] final class QueryReducer(
       val reduced = ReducedPlan.of(opened, survivors, placement)
       val notes = lost.toSeq ++ built ++ tables.notes ++ covering.map(QueryReducer.describe(_, run.ofCover)) ++
         Seq(s"Semi-joins over the layout ${QueryReducer.describe(run.result)}.")
-      progress.left(new ScanRemarks(planner.graph, planner.atoms, plan).of(run.result))
+      progress.left(
+        new ScanRemarks(planner.graph, planner.atoms, plan).of(run.result, covers.filter(_ => covering.isDefined)))
       progress.reduced(run.result.filterBytes, run.result.passes, (System.nanoTime - start) / 1000000, notes)
       Right(reduced)
     } else {

@@ -2,7 +2,7 @@ package hypercube.spark.batch
 
 import scala.jdk.CollectionConverters._
 
-import hypercube.core.reduce.{ReductionPlan, ReductionResult}
+import hypercube.core.reduce.{CoverSelector, ReductionPlan, ReductionResult}
 import hypercube.core.report.ScanEstimate
 import hypercube.spark.recognise.scans.{ScanAtom, ScanGraph}
 
@@ -17,13 +17,15 @@ private final class ScanRemarks(graph: ScanGraph, planned: Seq[ScanAtom], plan: 
   private val bounded = plan.bounds.asScala.flatMap(bound => Seq(bound.low.atom, bound.high.atom)).toSet
   private val keyed = (graph.joins.flatten ++ graph.lookups.flatMap(_.targets)).flatMap(_.tableHops).map(_.atom).toSet
 
-  def of(result: ReductionResult): Seq[ScanEstimate] =
+  /** @param coveredBy what chose the covering query, if the reduction started from one */
+  def of(result: ReductionResult, coveredBy: Option[CoverSelector]): Seq[ScanEstimate] =
     for ((atom, number) <- graph.atoms.zipWithIndex.sortBy(_._1.scan) if atom.isRead) yield {
       val (table, place) = (atom.read.table, planned.indexWhere(_ eq atom))
       if (place < 0) new ScanEstimate(table.name, table.rows, table.rows, "not reduced: the layout lacks it")
       else {
         val left = result.atoms.get(place)
-        new ScanEstimate(table.name, left.filteredRows.max(left.rows), left.rows, remark(atom, place, keyed(number)))
+        val filtered = coveredBy.fold(left.filteredRows)(_.filteredRows(plan.atoms.get(place)))
+        new ScanEstimate(table.name, filtered.max(left.rows), left.rows, remark(atom, place, keyed(number)))
       }
     }
 
