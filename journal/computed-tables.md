@@ -1,5 +1,7 @@
 # Computed inputs as temporary tables
 
+Stages were [withdrawn](withdrawals.md) later. What this says of a `LIMIT`, of `VALUES` and of the layout still holds.
+
 ## The problem
 
 The [reduction of a whole plan](layered-sql.md) lets only keys through a `GROUP BY`. In one layered query in eight, a join compares a group's `min`, `max` or `sum`: every hop

@@ -15,7 +15,7 @@ All times are CPU seconds of the whole process at scale 24, without the compiler
 | A grid whose cells are the large input's splits | Needs a survey of that input, and Spark cannot see through our operator to prune partitions or to stop at a LIMIT |
 | **Spark's broadcast hash joins, between two marks of ours** | Keeps all that, the generated loop and the input's partitioning. We add only the estimate and the ledger |
 
-Only the second was built. The choice uses sizes that are known without reading a row: a snapshot's count, or a reduction's. The others together must have a quarter of the
+Only the second was built. The choice uses sizes that are known without reading a row: a snapshot's count. (A reduction's served too, until that was [withdrawn](bug-staying-input-moves.md).) The others together must have a quarter of the
 large input's rows at most, and their copies half. They must hang from it as a tree, and one that is compared by a range must be tiny, since a hash join tries all rows of a key.
 
 The estimate could have been the tables' own counts, which costs nothing. But a file has no count, and a filter makes one far too high, so one job counts the small inputs first.

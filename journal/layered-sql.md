@@ -37,7 +37,7 @@ A group that is left in part can divide by a count of zero. We considered three 
 | Mark the wanted rows, and filter by the mark above each group | A column has to be threaded through Spark's plan, which is a rewrite of ours |
 | **Store the result, and after any error run the query as it was written** | Costs one small job, and only where something can raise |
 
-It also let us drop the rule that a single cell must have no key or filter that can fail.
+It also let us drop the rule that a single cell must have no key or filter that can fail. The second run [broke the estimate](bug-rerun-outgrows-estimate.md), and was withdrawn.
 
 ## Where it runs
 
