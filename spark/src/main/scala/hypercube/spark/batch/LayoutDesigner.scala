@@ -231,7 +231,7 @@ private object LayoutDesigner {
       ((copy, key), bytes) <- table.census.keyBytes.toSeq if copy < table.copies.keys.size
       rows = bytes / table.census.rowBytes
       limit = (largest / 4 / cluster.executors).min(4 * shardRows(table, cluster)).max(SmallestShardRows)
-      if bytes > cluster.shardBytes || rows > (if (conf.features.eager) table.rows / 8 else limit)
+      if bytes > cluster.shardBytes || rows > (if (conf.features.eager) (table.rows / 8).max(2) else limit)
     } yield key -> bytes
     weighed
       .sortBy { case (key, bytes) => (-bytes, key) }
