@@ -74,6 +74,8 @@ OUTLINES = {
     "closed": Outline(left_to_spark=("LEFT SEMI",)),
     "nested": Outline(blocks=4, rounds=4),
     "scalars": Outline(blocks=3, rounds=3),
+    # A block ends at a key that reads two tables.
+    "either": Outline(blocks=2, rounds=2),
     "widened": Outline(left_to_spark=("LEFT OUTER",)),
 }
 # Queries that differ only in a constant, which a night may start from one covering query.
