@@ -3,9 +3,10 @@
 Someone who had written none of them tried to get round three fixes: [`rings()`](bug-rings-window-runs-commands.md),
 [a night's files](bug-night-runs-analysts-commands.md) and [HDFS](bug-hdfs-believes-strangers.md). They read our code and Spark's, and sent about 250
 different requests with the stock client and its stubs, to a secure gateway and to a secure cluster of three machines. Each looked for a file that a command would
-make, or for a secret in the answer. It took about 25 minutes by the clock, in three sittings, in the first of which the fixes were written too.
+make, or for a secret in the answer. It took about 30 minutes by the clock, in four sittings, in the first of which the fixes were written too.
 
-**No way was found for an analyst to run code, read a secret or a path, or call an operator's procedure.**
+No way was found for an analyst to run code, read a path, or call an operator's procedure. But malformed Arrow data
+[reached the gateway's memory](bug-local-rows-read-memory.md).
 
 | Tried | What happened |
 |---|---|
@@ -25,4 +26,5 @@ make, or for a secret in the answer. It took about 25 minutes by the clock, in t
 
 Reading how Spark pastes parameters also showed a wrong answer: it [mixes up five or more `?`](bug-positional-parameters-mixed-up.md).
 
-Not tried: malformed bytes for the sketches, Arrow and Parquet, whose readers use memory off the heap.
+1,111 damaged sketches, given to the functions that merge them, did no harm. Malformed variants and Parquet files were not tried, and
+their readers use unchecked memory too.

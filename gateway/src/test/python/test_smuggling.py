@@ -1,14 +1,18 @@
 """Code and paths hidden inside requests that are otherwise allowed."""
 
 import base64
+import datetime
+import decimal
 import json
 import pathlib
 import pickle
+import struct
 
 import pyarrow
 import pyarrow.parquet
 import pytest
 from pyspark.sql import functions as F
+from pyspark.sql.connect import proto
 from pyspark.sql.types import IntegerType, StructType, UserDefinedType
 
 JAVA_TYPE = {"type": "udt", "class": "org.apache.spark.sql.test.ExamplePointUDT", "pyClass": "x", "sqlType": "integer"}
@@ -177,3 +181,24 @@ def test_a_nights_hints_are_ignored_as_an_analysts_are(admin):
     sql = "WITH c AS (SELECT /*+ MERGE(a, b) */ count(*) FROM edges a JOIN edges b ON a.dst = b.src) FROM c"
     for call, is_ours in (("CALL run(:sql, analyst => 'ann')", True), ("CALL run(:sql)", False)):
         assert bool(json.loads(admin.sql(call, {"sql": sql}).first().report)["blocks"]) == is_ours
+
+
+@pytest.mark.parametrize("offsets", [(0, 3, 4000), (0, 4000, 5)])
+def test_local_rows_read_no_memory_beyond_their_own(ann, offsets):
+    table, stream = pyarrow.table({"s": ["abc", "de"]}), pyarrow.BufferOutputStream()
+    with pyarrow.ipc.new_stream(stream, table.schema) as writer:
+        writer.write_table(table)
+    plan, honest = proto.Plan(), stream.getvalue().to_pybytes()
+    plan.root.local_relation.data = honest.replace(struct.pack("<3i", 0, 3, 5), struct.pack("<3i", *offsets))
+    with pytest.raises(Exception, match="not valid Arrow data"):
+        ann.client.to_table(plan, {})
+
+
+def test_honest_local_rows_of_every_kind_pass(ann):
+    now = datetime.datetime(2027, 1, 5, 12)
+    row = ("é", b"b", 1.5, True, decimal.Decimal("1.5"), now, now.date(), now - now, [["a"], []], {"k": None}, (1, "x"), None)
+    kinds = "string binary double boolean decimal(9,2) timestamp date".split() + ["interval day to second"]
+    kinds += ["array<array<string>>", "map<string,int>", "struct<a:int,b:string>", "void"]
+    columns = ", ".join(f"c{at} {kind}" for at, kind in enumerate(kinds))
+    for rows in ([row, (None,) * len(row)], [(None,) * len(row)], []):
+        assert ann.createDataFrame(rows, columns).count() == len(rows)

@@ -1,12 +1,20 @@
 package hypercube.gateway.access;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.BaseLargeVariableWidthVector;
+import org.apache.arrow.vector.BaseVariableWidthVector;
+import org.apache.arrow.vector.FieldVector;
+import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.spark.connect.proto.ConfigRequest;
 import org.apache.spark.connect.proto.CreateDataFrameViewCommand;
+import org.apache.spark.connect.proto.LocalRelation;
 import org.apache.spark.connect.proto.Read;
 import org.apache.spark.connect.proto.WriteOperation;
 import org.sparkproject.connect.protobuf.Message;
@@ -53,6 +61,7 @@ public record RequestGuard(User user, ResultPathGuard pathGuard) {
     /** Values and their types, except user-defined types, which name a class. */
     private static final Pattern VALUE = Pattern.compile("Expression\\.Literal(\\.\\w+)?|DataType(\\.(?!UDT)\\w+)?");
 
+    private static final long MOST_ROW_BYTES = 1L << 30;
     private static final Set<String> FORMATS = Set.of("parquet", "csv", "json");
     private static final Set<String> FILE_OPTIONS = Set.of("header", "sep", "inferschema");
 
@@ -71,6 +80,8 @@ public record RequestGuard(User user, ResultPathGuard pathGuard) {
     private void checkFields(Message message) {
         if (message instanceof ConfigRequest.Operation config) {
             checkSettings(config);
+        } else if (message instanceof LocalRelation rows && rows.hasData()) {
+            checkRows(rows);
         } else if (message instanceof Read read && read.getIsStreaming()) {
             throw user.forbidden("read a stream");
         } else if (message instanceof Read.DataSource read) {
@@ -80,6 +91,32 @@ public record RequestGuard(User user, ResultPathGuard pathGuard) {
         } else if (message instanceof CreateDataFrameViewCommand view && view.getIsGlobal()) {
             throw user.forbidden("change what other sessions see");
         }
+    }
+
+    /** Spark trusts the offsets in Arrow data, and would copy whatever lies in the gateway's memory beyond it. */
+    private void checkRows(LocalRelation rows) {
+        try (var memory = new RootAllocator(MOST_ROW_BYTES);
+                var batches = new ArrowStreamReader(rows.getData().newInput(), memory)) {
+            while (batches.loadNextBatch()) {
+                batches.getVectorSchemaRoot().getFieldVectors().forEach(RequestGuard::checkOffsets);
+            }
+            Objects.checkIndex(rows.getData().size(), batches.bytesRead() + 1);
+        } catch (IOException | RuntimeException malformed) {
+            throw user.forbidden("send rows that are not valid Arrow data");
+        }
+    }
+
+    /** All that the buffer holds, since a list may point past its elements' count. Arrow checks the other reads. */
+    private static void checkOffsets(FieldVector column) {
+        if (column instanceof BaseVariableWidthVector || column instanceof BaseLargeVariableWidthVector) {
+            var offsets = column.getOffsetBuffer();
+            int width = column instanceof BaseVariableWidthVector ? Integer.BYTES : Long.BYTES;
+            for (long at = 0; at + width <= offsets.capacity(); at += width) {
+                long offset = width == Integer.BYTES ? offsets.getInt(at) : offsets.getLong(at);
+                Objects.checkIndex(offset, column.getDataBuffer().capacity() + 1);
+            }
+        }
+        column.getChildrenFromFields().forEach(RequestGuard::checkOffsets);
     }
 
     private void checkSettings(ConfigRequest.Operation config) {
