@@ -12,7 +12,7 @@ one input. A join that has an ordinary key too stays in its block.
 **Test.** `BoundedWorkTest.aKeyThatReadsTwoTablesMakesNoCartesianProduct` counts evaluations against Spark's, and `aRingWithSuchAnEqualityStaysOneRound`.
 
 **Cost.** Such a query takes one more round, and shuffles the first join's output, as Spark does. A case of `keys.sql` that
-expected one round for such a join now expects two.
+expected one round for such a join now expects two, and so does the fuzzer.
 
 **Still open.** The ordinary key may be as weak as a currency. Ending the block there too was tried and undone: it gave two rounds to chains and rings whose
 ordinary keys are good. Telling them apart needs the keys' statistics, which are not known when the block is recognised.

@@ -12,3 +12,4 @@ table, and lie in different branches. What is stored once counts once, so stages
 
 **Cost.** Such a query runs at the speed of `--no-reduce`, and its block says why. So does one whose two steps only look like copies, such as two different averages over one table in different branches.
 Of 200 queries of `bench/layered.py` (seed 1), 18 are no longer reduced, 16 of them for a `row_number()` that several hops read. Of 200 of `bench/varied.py`, none is affected.
+[The layered night's times](cost-of-the-fixes.md) show what this and the other fixes cost together.

@@ -75,6 +75,7 @@ record BlockCheck(Engines engines, Query query) implements Check {
         boolean mustRun = joined && query.around().equals(Query.ALONE) && !traits.contains(DECIDED_BY_SPARK);
         int rounds = query.join().rounds();
         if (outcome.rounds() > rounds && SparksPlan.of(engines, query).cutsABlock()) rounds = query.mostRounds();
+        if (outcome.rounds() > rounds && SparksPlan.of(engines, query).joinsOnlyByASum()) rounds++;
         if (outcome.rounds() > rounds || mustRun && outcome.rounds() == 0) {
             return new Failed("wrong rounds", outcome.rounds() + " rounds where " + rounds + " were expected");
         }

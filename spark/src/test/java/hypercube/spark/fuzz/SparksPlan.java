@@ -1,13 +1,17 @@
 package hypercube.spark.fuzz;
 
+import hypercube.spark.recognise.FlattenedJoins;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.spark.sql.catalyst.expressions.EqualNullSafe;
+import org.apache.spark.sql.catalyst.expressions.EqualTo;
 import org.apache.spark.sql.catalyst.plans.InnerLike;
 import org.apache.spark.sql.catalyst.plans.logical.Join;
 import org.apache.spark.sql.catalyst.plans.logical.LocalLimit;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Sort;
 import scala.jdk.javaapi.CollectionConverters;
+import scala.jdk.javaapi.OptionConverters;
 
 /** What stock Spark's optimiser makes of a query. The engine is excused only for what shows here. */
 record SparksPlan(LogicalPlan root) {
@@ -21,6 +25,19 @@ record SparksPlan(LogicalPlan root) {
                 .flatMap(
                         join -> join.find(node -> node instanceof LocalLimit || node instanceof Join && !isInner(node)))
                 .anyMatch(SparksPlan::joins);
+    }
+
+    /** Whether the one key of an inner join is {@code t0.tag + t1.tag}, which reads two tables and so ends a block. */
+    boolean joinsOnlyByASum() {
+        return find(SparksPlan::isInner)
+                .map(plan -> ((Join) plan.root).condition())
+                .anyMatch(condition -> {
+                    var keys = OptionConverters.toJava(condition).stream()
+                            .flatMap(all -> CollectionConverters.asJava(FlattenedJoins.conjuncts(all)).stream())
+                            .filter(test -> test instanceof EqualTo || test instanceof EqualNullSafe)
+                            .toList();
+                    return keys.size() == 1 && keys.get(0).toString().matches(".*\\(tag#\\d+ \\+ tag#\\d+\\).*");
+                });
     }
 
     /** In the query itself, or in any of its scalar subqueries. */
