@@ -23,9 +23,15 @@ final class QueryOptions {
             description = "Lay the grid out for N separate workers, and run it on whatever cores there are.")
     Integer workers;
 
+    // It gives a second opinion on an answer. It is off because it has no estimate, and the reference queries took
+    // 340 s and not 17 (docs/performance.md). Turn it on to compare. See
+    // journal/bug-pairwise-has-sparks-wrong-answers.md.
     @Option(names = "--pairwise", description = "Run Spark's own joins instead, for comparison.")
     boolean pairwise;
 
+    // It gives strictly one round, and needs no memory for a layout. It is off because a night of 200 took about 120
+    // s reduced, and before the reduction had done 77 in 330 s (docs/performance.md). Turn it on for a small night,
+    // where the layout does not pay. See journal/reduce-then-join.md.
     @Option(
             names = "--no-reduce",
             description = "Run the pure one-round cube, with no layout and no semi-join passes before it.")

@@ -23,16 +23,22 @@ public final class DriverSettings {
             // The GreedyTaskPlugin decides which errors an executor survives.
             Map.entry("spark.executor.killOnFatalError.depth", "0"),
             Map.entry("spark.hadoop.fs.hdfs.impl", VerifiedHdfs.class.getName()),
-            // Spark can lose rows when it relies on the partitioning of a union whose exchanges it reuses.
+            // On, it saves a shuffle after some unions, a gain that we have not measured. But Spark can lose rows
+            // when it relies on the partitioning of a union whose exchanges it reuses. Turn it on only with a Spark
+            // that answers seed 7303031 of journal/fuzzing.md rightly.
             Map.entry("spark.sql.unionOutputPartitioning", "false"),
-            // A final aggregate is small, and must not wait for a slot on a machine that is joining another cell.
+            // On, it saves some fetches over the network, a gain that we have not measured and that has no journal
+            // entry. A final aggregate is small, and must not wait for a slot on a machine that is joining another
+            // cell. Turn it on only where Spark's own large shuffles are most of the work.
             Map.entry("spark.shuffle.reduceLocality.enabled", "false"),
             // A scan prefers a machine that has its file, and does not wait for one.
             Map.entry("spark.locality.wait.node", "0"),
             Map.entry("spark.locality.wait.rack", "0"),
             // One task may run dozens of hash joins over a few survivors, and each takes a whole page.
             Map.entry("spark.buffer.pageSize", "4m"),
-            // Sessions share a class loader, and so the code that Spark has generated.
+            // On, it keeps one session's jars from another's. Off, sessions share a class loader, and so the code
+            // that Spark has generated, whose compiling was 5% of the time in journal/cost-of-a-query.md; this switch
+            // alone was not measured. Turn it on if operators add jars that conflict.
             Map.entry("spark.sql.artifact.isolation.enabled", "false"),
             // A night's queries have much of that code in common, and Spark's cache of 100 classes would forget it at
             // once.

@@ -13,6 +13,10 @@ import org.apache.spark.sql.internal.SQLConf
 /**
  * Mends some wrong answers that Spark gives by itself, with or without a join; docs/spark-fixes.md has a case of each.
  * The join does not need this extension. It changes no plan while `spark.hypercube.fixes` is false.
+ *
+ * Our gateways turn it on. On a user's own Spark it is off until it is named, because it changes the plans of queries
+ * that have no join; its cost was not measured. Name it wherever right answers matter more than Spark's exact plans.
+ * The cases were found in journal/fuzzing.md.
  */
 class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {

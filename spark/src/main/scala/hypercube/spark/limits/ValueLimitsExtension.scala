@@ -13,6 +13,9 @@ import org.apache.spark.sql.types.{BinaryType, StringType}
  *
  * Spark evaluates expressions on the driver in dozens of places, from analysis on. So the bound is in the expressions
  * themselves, and is put there as each call is resolved. That changes the built-in functions of the whole process.
+ *
+ * For that reason it is off on a user's own Spark until it is named. Name it on a driver that people share, so that one
+ * constant cannot crash it. See journal/bug-constant-crashes-gateway.md for what it costs.
  */
 class ValueLimitsExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
