@@ -1,5 +1,7 @@
 # A machine that was cut off used up the retry budget with other executors' outputs
 
+**Found by.** The audit of `167f65e`, among the limits and failures that the project's own records admitted.
+
 **How it showed.** In the simulation, rounds with small cells on five executors or fewer failed with `SLACK_EXHAUSTED`. Two long chains of joins once
 failed so in an early block. Their logs are gone, so we cannot tell whether they met this, or the loss of two different machines, which the budget
 does not cover.

@@ -1,5 +1,7 @@
 # Two queries of one analyst could hold both layouts, so that the night ran unreduced
 
+**Found by.** The audit of `167f65e`, among the limits and failures that the project's own records admitted.
+
 **How it showed.** An analyst started two batches with an endless query each. The operator's night then reported that other batches were using the memory for layouts.
 
 **Cause.** A gateway has places for two layouts, and took none from a running query, whoever had sent it.

@@ -1,5 +1,7 @@
 # An analyst's long tasks could keep a night from running at all
 
+**Found by.** A developer or a second reader, while nearby bugs were being fixed. Which of them was not recorded.
+
 **How it showed.** An analyst's endless query had a task on every core, and the operator's night waited for up to twelve hours. The cores of one executor can be
 enough, since a join waits for a slot there rather than put more rows on another executor than its retry budget covers.
 

@@ -1,5 +1,7 @@
 # The audit log missed parts of what was run, and queries that crashed a gateway during analysis
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** The log had no line for a query that exhausted a gateway's memory while it was analysed. It also lacked views'
 definitions, parameters, and all but the first plan of a request. A token in a query's text was logged.
 

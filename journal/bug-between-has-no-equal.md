@@ -1,5 +1,7 @@
 # Two equal queries with `BETWEEN` both ran in a night
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** An audit found that neither got a copy of the other's result.
 
 **Cause.** Spark rewrites `BETWEEN` and `nullif` with a common expression, which each analysis numbers anew. `PlanDigest` hashed

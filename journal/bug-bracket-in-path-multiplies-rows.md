@@ -1,5 +1,7 @@
 # A wildcard character in a path multiplied a load's Parquet rows
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** Three files of one row in `export [2026]/` were acknowledged as nine rows.
 
 **Cause.** The store listed the files and handed their paths to Spark, which listed them again by its own rules. The check

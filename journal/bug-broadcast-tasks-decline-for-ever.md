@@ -1,5 +1,7 @@
 # A join in place never ended after executors had arrived
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** Its tasks were declined and started again without end.
 
 **Cause.** An executor whose copy would pass 1.5 times the estimate declines its tasks. If it held a task's input, Spark offered the task to it again

@@ -1,5 +1,7 @@
 # A broken fetch from a small mapper was paid from a budget that had no reserve for it
 
+**Found by.** The audit of `167f65e`, among the limits and failures that the project's own records admitted.
+
 **How it showed.** It was found by reading. On three executors, a lost one's cell is a third of the rows, and its part of the other two fetches up to
 two ninths. Together they pass the half that may be fetched again.
 

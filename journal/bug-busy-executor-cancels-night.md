@@ -1,5 +1,7 @@
 # A query that nobody had cancelled ended with "The query was cancelled."
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A night that began while another query kept new executors busy lost a query, and did not run it again.
 `NightTest.aNightOutlivesAFrozenGateway` once failed with the same message on a loaded machine, just after its executors had moved.
 

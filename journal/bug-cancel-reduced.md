@@ -1,5 +1,7 @@
 # A cancelled query that had been reduced kept its cores
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** An audit cancelled a night of left joins, and its tasks were still at work 20 s later.
 
 **Cause.** Spark's operators leave it to their scans to notice that a task has been killed, and `SurvivorScanExec` never looked.

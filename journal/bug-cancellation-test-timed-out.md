@@ -1,5 +1,7 @@
 # `CancellationTest.whenAnotherStageOfTheQueryFails` timed out now and then
 
+**Found by.** The audit of `167f65e`, among the limits and failures that the project's own records admitted.
+
 **How it showed.** It timed out in 2 of 25 runs, and in every run when Spark's handling of a failed task was delayed by 200 ms.
 
 **Cause.** The test was wrong. Its endless survey had a task for every slot. Spark offers a failed task's slot before it queues the retry, so the survey could

@@ -1,5 +1,7 @@
 # The shell called a saved load cancelled
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** Ctrl-C just after a load's rename printed "The query was cancelled", seven times of seven, and the version was there.
 
 **Cause.** Spark Connect answers an interrupted request in the same words whatever it has done. The shell doubted a statement only if it had lost its gateway, and took the failures of the requests that follow a statement for the statement's own.

@@ -1,5 +1,7 @@
 # A cancelled task kept its core
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A query with a slow regular expression on every core was cancelled, or its user was revoked, and everybody else went on waiting.
 
 **Cause.** Cancellation is a flag that a task looks at between rows, and one row can take for ever.

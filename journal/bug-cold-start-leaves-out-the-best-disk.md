@@ -1,5 +1,7 @@
 # A cold start could form a majority without the most advanced disk
 
+**Found by.** A developer or a second reader, while nearby bugs were being fixed. Which of them was not recorded.
+
 **How it showed.** In two tests of `QuorumColdStart`, a member with an old disk was allowed to join one that lags, although the third had
 more than either. Those two would cut the last loads off the log. Neither case was seen on a real cluster.
 

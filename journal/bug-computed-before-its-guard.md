@@ -1,5 +1,7 @@
 # A column between two joins was computed before the subquery that guards it
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** `1000 / (b.amount - a.amount)` raised a division by zero on pairs that an `IN` subquery below it excludes. Spark answered.
 
 **Cause.** A cell cannot test a subquery, so that is done after the round. The block's computed columns were all computed first, and the conditions

@@ -1,5 +1,7 @@
 # One large constant crashed a gateway
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** `SELECT size(sequence(1L, 1000000000L))` from any analyst exhausted a gateway's heap, and failed everybody's queries there.
 
 **Cause.** Spark computes on the driver whatever reads no table, however large it is. It does so in dozens of places: constant folding,

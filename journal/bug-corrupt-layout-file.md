@@ -1,5 +1,7 @@
 # One flipped bit in a layout's file changed the answer
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** An audit flipped a bit in each mapped file of a layout, with `layoutMemory=1`. The next query gave another sum.
 
 **Cause.** The files had no checksums, and nor had those in which rows wait while a layout is built.

@@ -1,5 +1,7 @@
 # A gateway that was cut off from the cluster kept its clients waiting, and said that it was ready
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A machine lost the other machines and kept its clients. Its gateway still held its own machine's executor, so it never
 refused for want of workers, and `./hypercube` preferred it. Commands waited for as long as the cut lasted.
 

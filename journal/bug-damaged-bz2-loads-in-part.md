@@ -1,5 +1,7 @@
 # A damaged bzip2 file was loaded in part
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A `.csv.bz2` with a flipped bit or a hole in a block's header, or cut off there, was acknowledged with fewer rows.
 
 **Cause.** Hadoop's codec is made for reading splits: it searches for the next block's marker, and takes finding none for the end.

@@ -1,5 +1,7 @@
 # One flipped bit in a Parquet footer of the embedded store invented rows
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** An audit changed a footer's count of 1,000 rows to 1,004, and a query gave a wrong answer as complete. A changed name made a column NULL. Metadata that was lost or cut short was reported as `STORAGE_UNAVAILABLE`.
 
 **Cause.** Parquet's checksums cover only the pages' contents, and a local store had no others. Iceberg reports bytes that it cannot parse as an I/O error.

@@ -1,5 +1,7 @@
 # Two kinds of damaged Parquet file were loaded
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A file with one flipped bit in a gzip page was acknowledged, though gzip's checksum shows the damage. Two files
 joined with `cat` were acknowledged with the rows of one.
 

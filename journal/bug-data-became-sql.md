@@ -1,5 +1,7 @@
 # A field's name, a field's comment or a variant could become an operator's SQL
 
+**Found by.** A developer who tried to get round the gateway's guards.
+
 **How it showed.** A struct with a field named `a', upper('x'), 'b`, passed as a parameter, gave two fields, one of them `X`. A variant that was
 passed to `EXECUTE IMMEDIATE` left its quotes in the same way, and so did a field's comment when a shell restored a variable at another
 gateway. An analyst gained nothing, since the guards see the text that results. But an operator may take any of the three from an analyst's file.

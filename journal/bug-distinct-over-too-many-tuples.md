@@ -1,5 +1,7 @@
 # A DISTINCT over more than 2^63 tuples failed with an overflow
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** `SELECT DISTINCT k` over five copies of a table with 10,000 rows for each key failed with "long overflow". So did `max` and `LIMIT`.
 
 **Cause.** Equal rows travel once, with their number. The local join multiplied the numbers for every tuple, and failed even if nobody wanted the product.

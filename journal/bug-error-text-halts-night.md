@@ -1,5 +1,7 @@
 # Text in a query or in its data decided an error's code, and halted a night
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A failed cast of the value '[BAD_CREDENTIALS] wrong PIN', or a misspelt column beside the constant 'RETRIES_EXCEEDED', left good queries without a result. So did a query that overflowed the stack while it was checked, and one that failed when it was checked again after a failover.
 
 **Cause.** `CodedException` and `CodedFailure` searched whole messages for our codes and for gRPC's, Spark's and HDFS's words. An executor searched its tasks' failures for a full disk in the same way. Spark answers an `Error` with the status of a broken connection. A failed hint failed the new session.

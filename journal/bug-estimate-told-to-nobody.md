@@ -1,5 +1,7 @@
 # A query moved its rows although no client had taken its estimate
 
+**Found by.** A check under faults.
+
 **How it showed.** A client that was cut off for some seconds printed no estimate, and then adopted the result that the gateway had published meanwhile.
 
 **Cause.** An announced query waited 5 s for a `status`, and then went on. An answer that was lost on its way also counted as taken.

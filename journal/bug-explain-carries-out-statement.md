@@ -1,5 +1,7 @@
 # EXPLAIN carried out the statement that it was to explain
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** `EXPLAIN CALL expire(1)` deleted versions, `EXPLAIN CALL load(...)` loaded, and `EXPLAIN INSERT OVERWRITE DIRECTORY`
 emptied the folder. Two other ways in did the same: a Spark Connect request for the schema or plan of a command, and `check` of a command
 with a computed name, such as `DROP TEMPORARY FUNCTION IDENTIFIER('ke' || 'pt')`.

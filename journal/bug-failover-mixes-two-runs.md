@@ -1,5 +1,7 @@
 # After a failover, a result held the files of two runs
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A query lost its first gateway, which went on running it. The command exited with 0, and its folder had 249,961 rows of one version and 550,039 of the next. With other timings good input got exit code 2, "already exists" or "is still running".
 
 **Cause.** All attempts had one id, which names the files that a gateway keeps for the client. The client looked for a published result only before an attempt, and not after it.

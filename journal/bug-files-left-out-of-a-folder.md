@@ -1,5 +1,7 @@
 # Files of a folder were left out of a load in silence, or loaded many times
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A load passed over a Latin-1 name, a broken link, and any name beyond ASCII if `LANG` named a locale that is not
 installed. A link to `.` gave 41 copies. Under that locale two different keys were taken for one, so the second append was
 acknowledged and not loaded.

@@ -1,5 +1,7 @@
 # A join read rows that had been deleted from a Delta table
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** On a user's own Spark, a Delta table of 100 rows with 90 deleted joined to 99 pairs, and not to 9.
 
 **Cause.** `InputScans` reads a columnar scan directly, and took every filter above it for our own hint, which need not be applied. Delta

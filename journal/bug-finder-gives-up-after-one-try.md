@@ -1,5 +1,7 @@
 # The command line gave up without asking a second time
 
+**Found by.** The developers of the work that was set aside.
+
 **How it showed.** In a fault run of the work that was [set aside](set-aside.md), a command that began while a gateway was frozen ended with
 `GATEWAY_UNAVAILABLE` two seconds after another had become ready. This tree had the same loop.
 

@@ -1,5 +1,7 @@
 # A result that could not be written to standard output gave exit code 0
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** `query --format csv > /dev/full` wrote no row, and exited with 0. So did the shell.
 
 **Cause.** Java's `System.out` swallows errors, and nobody asked it for them.

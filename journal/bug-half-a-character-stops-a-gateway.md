@@ -1,5 +1,7 @@
 # One long query with emoji made a gateway refuse every query until it was restarted
 
+**Found by.** A developer or a second reader, while nearby bugs were being fixed. Which of them was not recorded.
+
 **How it showed.** An analyst sent `SELECT 1` with a comment of 40,000 emoji. That query and every later one failed with "The audit log cannot be
 written: Input length = 1. Try another gateway."
 

@@ -1,5 +1,7 @@
 # A join that only had to wait was refused with `DISK_FULL`
 
+**Found by.** The developers of the work that was set aside.
+
 **How it showed.** A simulation in the work that was [set aside](set-aside.md) found it, and this tree kept its accounts in the same way.
 
 **Cause.** Tiles that another round was still writing counted twice: the disk no longer had them free, and the round's reservation still had them as unwritten.

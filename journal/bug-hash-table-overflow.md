@@ -1,5 +1,7 @@
 # The size of a cell's hash table overflowed at 2^29 keys
 
+**Found by.** A second reader, who tried to break an earlier fix.
+
 **How it showed.** A second reader found it in the code. With that many keys the constructor threw `NegativeArraySizeException`. No wrong
 answer was seen.
 

@@ -1,5 +1,7 @@
 # On a secure cluster, anyone who reached HDFS could read every table, make an operator and delete loads
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** An audit did all three with `curl` and a stock HDFS client, from an address outside the cluster.
 
 **Cause.** HDFS without Kerberos believes the name that a caller gives, and we admitted every name on every port. The documents left

@@ -1,5 +1,7 @@
 # A few unfinished requests silenced a supervisor, and so made its machine look lost
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** An audit opened 24 connections to each supervisor's port and left them idle. The supervisors stopped answering.
 
 **Cause.** The JDK's web server reads a request on one of its threads, and the supervisor had eight. It gave a request up only after

@@ -1,5 +1,7 @@
 # A program could not read a join's RDD twice
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** `zip`, `cartesian` and both sides of a join over a lazy checkpoint failed, with `SLACK_EXHAUSTED` or with "may not go on".
 
 **Cause.** A second reader in another stage or in the same task was taken for a retry of the first. And a task that opened a partition twice would

@@ -1,5 +1,7 @@
 # A large join waited for ever for its own query's EXISTS or LIMIT
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A count of rings `WHERE EXISTS` a small join never ended, and neither did one with a join under `LIMIT` in its input.
 
 **Cause.** A join begins only when its cells fit beside the others', and each was thought to hold a cell for every partition that was not

@@ -1,5 +1,7 @@
 # A join whose key read two earlier tables became a Cartesian product
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** `transfers t JOIN accounts a ON a.id = t.dst JOIN people p ON p.id = coalesce(t.beneficiary, a.holder)` would have taken hours over a
 million rows each, where Spark takes seconds.
 

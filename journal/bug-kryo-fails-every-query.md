@@ -1,5 +1,7 @@
 # With Kryo, every query failed
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** With `spark.serializer` set to Kryo, our own drivers failed every query. On a user's own Spark, a batch was never reduced.
 
 **Cause.** Spark sends the results of tasks by that serializer, and its Kryo cannot write Java's records.

@@ -1,5 +1,7 @@
 # A saved load ended with exit code 1 if its reply was damaged
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** An audit flipped a bit in a load's reply, or reset its stream. In four cases of six the load was saved and the command said that it had failed, so a user who repeated it would have doubled it.
 
 **Cause.** The client doubted a load only if it recognised gRPC's words for a lost gateway.

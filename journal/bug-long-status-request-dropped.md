@@ -1,5 +1,7 @@
 # A status request of more than 4 KiB got no answer
 
+**Found by.** A developer or a second reader, while nearby bugs were being fixed. Which of them was not recorded.
+
 **How it showed.** A request for `/ready` or `/metrics` with a long cookie or token had its connection closed, which looks like a dead gateway.
 
 **Cause.** `SmallHttpServer` bounds what it holds for each connection, and simply closed one that sent more.

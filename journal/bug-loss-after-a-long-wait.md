@@ -1,5 +1,7 @@
 # One executor took more rows than the retry budget could replace
 
+**Found by.** The audit of `167f65e`, among the limits and failures that the project's own records admitted.
+
 **How it showed.** When other queries held the safer executors' slots for ten minutes, or under `coalesce`, one executor fetched most cells. Its loss
 then failed the query.
 

@@ -1,5 +1,7 @@
 # A machine that was lost twice could exhaust the retry budget
 
+**Found by.** The developers of the work that was set aside.
+
 **How it showed.** It showed in 2 of 20,000 simulated rounds. A single cell failed whenever its second fetch went to the machine that had come back,
 and that was lost again.
 

@@ -1,5 +1,7 @@
 # Three things grew with the data outside any budget
 
+**Found by.** The audit of `167f65e`, among the limits and failures that the project's own records admitted.
+
 **How it showed.** They were found by reading, and none was seen to kill an executor.
 
 **Cause.** An index was reckoned as if each key had two rows, so one of unique keys took 44 bytes a row where 38 were reserved, its masks included.

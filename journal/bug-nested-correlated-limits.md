@@ -1,5 +1,7 @@
 # A correlated LIMIT counted the rows of several outer rows together
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A `LATERAL` subquery with one correlated LIMIT inside another gave one row and not two. In one such query Spark's own
 plan was right, and our fix for Spark had spoilt it.
 

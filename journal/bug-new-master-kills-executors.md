@@ -1,5 +1,7 @@
 # A new master could kill the executor of a healthy worker
 
+**Found by.** The developers of the work that was set aside.
+
 **How it showed.** In a fault run of the work that was [set aside](set-aside.md), a coordinator was cut off, the master restarted, and a query failed with
 `SLACK_EXHAUSTED`, having lost a second executor. This tree had the same master.
 

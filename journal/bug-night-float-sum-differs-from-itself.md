@@ -1,5 +1,7 @@
 # In a night, a floating sum did not equal its own maximum
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** An audit asked for `total = (SELECT max(total) FROM totals)` over a sum of doubles. The night found no row, where there are 145.
 
 **Cause.** One copy added its rows in the layout's order, and the other in the files' order.

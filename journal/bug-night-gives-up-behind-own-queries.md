@@ -1,5 +1,7 @@
 # A night gave up while the gateway was busy with the night's own queries
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** With queries that ran for longer than the wait for a turn and the patience together, those that waited were refused, and the night stopped with exit code 3.
 Two refusals with a long run between them did the same.
 

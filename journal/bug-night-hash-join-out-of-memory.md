@@ -1,5 +1,7 @@
 # A single task's hash join ran out of memory, and raised errors on rows that it dropped
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** In a night, a `NOT EXISTS` over 12,000 rows failed for want of memory. A cast failed on a row that an anti join drops, and `rand()` on the left
 of an `IN` threw a `NullPointerException`. Spark answers all three.
 

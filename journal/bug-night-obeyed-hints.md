@@ -1,5 +1,7 @@
 # A night's file could use hints, which its author cannot
 
+**Found by.** A developer who tried to get round the gateway's guards.
+
 **How it showed.** On a secure gateway, a night that an operator had started left a join with `/*+ MERGE(a, b) */` to Spark, which gives no estimate.
 `BROADCAST` could likewise have gathered any table on the gateway.
 

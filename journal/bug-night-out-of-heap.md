@@ -1,5 +1,7 @@
 # Cells and layouts left Spark no memory
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A night of three joins with a `GROUP BY` exited with 52, and was answered under `--no-reduce`.
 
 **Cause.** Cells could take 75% of the managed memory, and layouts 55%, each without regard to the other.

@@ -1,5 +1,7 @@
 # In a night, `rand()` in a join's condition failed the query
 
+**Found by.** A developer or a second reader, while nearby bugs were being fixed. Which of them was not recorded.
+
 **How it showed.** A correlated `EXISTS` with `rand()` in its condition was answered alone, and failed in a night with a
 `NullPointerException`.
 

@@ -1,5 +1,7 @@
 # An analyst's file in a night ran with the rights of the operator who started the night
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** `SELECT TRANSFORM ... USING` in `ann/command.sql` ran. A link from `ann/link.sql` to `operator.token` put the token into
 `night.json` and `night.html`, as part of a syntax error.
 

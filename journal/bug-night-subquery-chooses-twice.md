@@ -1,5 +1,7 @@
 # In a night, a subquery that Spark had copied made its arbitrary choice twice
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** An audit filtered a union by `id IN (SELECT max_by(id, amount) ... GROUP BY day)`, through ties. The night gave 200 ids where every choice gives 100.
 
 **Cause.** Spark copies the subquery into each branch, and counts on reusing one exchange. A reduction gives each scan rows of its own, so nothing was reused.

@@ -1,5 +1,7 @@
 # A resumed night swept away another command's draft, which was then published in part
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A query was downloading into a night's folder while the night was resumed. It exited with 0 and 444,900 of its 600,000 rows.
 
 **Cause.** The night removed every draft below its folder, and nothing looked at a draft before its rename.

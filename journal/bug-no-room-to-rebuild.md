@@ -1,5 +1,7 @@
 # A layout could be too large to build again after one loss
 
+**Found by.** The audit of `167f65e`, among the limits and failures that the project's own records admitted.
+
 **How it showed.** It was found by reading. Queries that have their estimate fail with `WORKERS_LOST` if their layout cannot be built again.
 
 **Cause.** The design counted the packed shards against all the disks. It left out the rows that wait unpacked while a copy is built, which for

@@ -1,5 +1,7 @@
 # A join lost rows if one column was two of its keys, under two names
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** With `SELECT src AS origin, src, dst FROM transfers` as its first hop, a triangle counted 1,657 rows and not 3,389 on
 eight workers. Other shapes threw `ArrayIndexOutOfBoundsException`.
 

@@ -1,5 +1,7 @@
 # Rows that cannot be computed again kept one copy beside a living peer
 
+**Found by.** The audit of `167f65e`, among the limits and failures that the project's own records admitted.
+
 **How it showed.** If no peer took a copy within ten seconds the query went on, and one loss then failed it.
 
 **Cause.** The task gave up and reported success. It also gave up at once if Spark listed no peer, which is so for a living executor from a failed

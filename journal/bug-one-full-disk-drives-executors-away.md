@@ -1,5 +1,7 @@
 # One full disk could drive every executor away
 
+**Found by.** The developers of the work that was set aside.
+
 **How it showed.** In a fault run of the work that was [set aside](set-aside.md), one disk was full for a second or two, and an executor died. Then every
 executor left, and five requests had no reply for 240 s. This tree had the same cause.
 

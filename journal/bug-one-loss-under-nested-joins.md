@@ -1,5 +1,7 @@
 # One lost executor failed a join that reads other joins
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** After one kill, a query failed with `WORKERS_LOST` and said that a split had been lost 17 times.
 
 **Cause.** The lost split was an inner join's output, which only one executor could afford to make again. The inner join declined the task on the

@@ -1,5 +1,7 @@
 # One old disk could stop the cluster for good
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** In an audit, m2 crashed and recovered, and m1 then returned with a disk from the same segment of the log. The cluster
 called itself whole. After `down` and `up` no NameNode started, so no load could be read.
 

@@ -1,5 +1,7 @@
 # One query killed every executor in turn
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** `array_repeat(id, 1000000000)` killed an executor with each of its eight attempts, and the queries beside it failed. So did a
 regular expression that overflows the stack.
 

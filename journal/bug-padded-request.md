@@ -1,5 +1,7 @@
 # Padding kept a request out of the audit log
 
+**Found by.** A developer or a second reader, while nearby bugs were being fixed. Which of them was not recorded.
+
 **How it showed.** An analyst defined a view behind a comment of 65,536 characters, and queried it. The log had the comment and `FROM padded`.
 
 **Cause.** A request was cut after 65,536 characters, and ran all the same. The line for a query's start, on the other hand, had no bound at all,

@@ -1,5 +1,7 @@
 # With --pairwise, Spark's own wrong answers were published as complete
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** On a cluster, nine of ten queries from `docs/spark-fixes.md` were wrong under `--pairwise`, and so were five of six with
 `ORDER BY` and `OFFSET`.
 

@@ -1,5 +1,7 @@
 # Parquet files in `column=value` folders were left out or given other values
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A file beside such folders was left out. `007` became 7, a long decimal was rounded, a folder overwrote the file's
 own column, and `day=1/raw/hour=3` lost `day`. A wildcard over the folders dropped their column. A comparison with the folders that
 pyarrow and DuckDB write also showed `zürich` loaded as `zÃ¼rich`, from CSV as well.

@@ -1,5 +1,7 @@
 # Columns of Parquet files were lost or altered in a load
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A file that Spark wrote and pyarrow changed lost an added column, and a renamed one was all NULL. INT96 timestamps
 lost their nanoseconds. A column named `_tmp_metadata_row_index` came back as row numbers.
 

@@ -1,5 +1,7 @@
 # Five or more positional parameters got each other's values
 
+**Found by.** A developer who tried to get round the gateway's guards.
+
 **How it showed.** `spark.sql("SELECT ?, ?, ?, ?, ?, ?, ?", [1, 2, 3, 4, 5, 6, 7])` gave 6, 2, 5, 3, 4, 1, 7. We met it while reading how Spark pastes
 parameters into SQL.
 

@@ -1,5 +1,7 @@
 # Printing altered results
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** CSV lost the NULL rows and the spaces at its end. JSON lost a value among the columns `a`, `a_3`, `a`. `DATE '1582-10-10'` was printed as the
 15th, and the year 12345 as 2345. Timestamps were in UTC whatever the session's zone, and on a cluster `INTERVAL 200000 DAY` came out as 106,751 days. `--format
 csv --out` wrote Parquet in silence.

@@ -1,5 +1,7 @@
 # A lost executor lost and repeated rows that were shuffled by a random value
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** Where `rand()` after one of Spark's shuffles decided the next one, a query that lost an executor gave 200,000 rows with
 193,968 distinct ids, and was marked complete.
 

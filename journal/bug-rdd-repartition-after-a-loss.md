@@ -1,5 +1,7 @@
 # A join's RDD lost and repeated rows when it was repartitioned and an executor died
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** On a user's own Spark, `join.rdd.repartition(18)` missed 19,626 of 269,587 rows after a lost executor, and gave as many
 twice.
 

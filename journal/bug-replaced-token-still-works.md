@@ -1,5 +1,7 @@
 # A replaced token still worked on a call that had been opened before
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A client opened a call, waited until `add_user` had replaced its token, sent its query, and was answered. An analyst at the
 limit of 64 sessions also opened more by asking for an error's details in new ones.
 

@@ -1,5 +1,7 @@
 # A client that had all its rows was told that its query still ran
 
+**Found by.** A check under faults.
+
 **How it showed.** In [a run of faults](faults-on-a-secure-cluster.md) on a crowded computer, the stock client got a whole result, called `report()`, and was given the status `running`.
 
 **Cause.** A plain query ends here after Spark has sent its last row, and `report` waited only half a second for that.

@@ -1,5 +1,7 @@
 # A reduced query ran a second time behind its estimate
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A window over a part of a group divided by zero, and the query ran again unreduced, with 306 times its first estimate. Killed executors and
 a refused estimate started that second run too.
 

@@ -1,5 +1,7 @@
 # A resumed night published one result inside another
 
+**Found by.** A developer or a second reader, while nearby bugs were being fixed. Which of them was not recorded.
+
 **How it showed.** After a night with `ring.sql`, an analyst added `ring/wider.sql`. Its result went into the folder `ring`, so whoever read that folder got the rows of both.
 
 **Cause.** The night compared only the names of its files, and failed the outer query even if that was published already. A file named `..sql` or `...sql` also took the place of a folder above it.

@@ -1,5 +1,7 @@
 # A resumed night kept the results of another store, time zone or setting
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A night was run again into its folder from another store whose version had the same number, in another time zone, or with another `--set day=`. Each time it exited with 0 and the old answer.
 
 **Cause.** A result was taken for the night's own if the query's text and the version's number agreed.

@@ -1,5 +1,7 @@
 # An analyst could run shell commands on the executors through an argument of `rings`
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A struct whose field's name held a subquery with `TRANSFORM ... USING` was given as `window`, and the command ran.
 
 **Cause.** `rings` printed its arguments into SQL, and parsed that with a parser that no guard watched. Spark does not escape a struct's

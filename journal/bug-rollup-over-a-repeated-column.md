@@ -1,5 +1,7 @@
 # A ROLLUP over a join failed if its input had one column twice
 
+**Found by.** The query fuzzer.
+
 **How it showed.** The fuzzer's seed 100101466 failed with Spark's assertion "Found duplicate rewrite attributes". The fix that makes a choice once for all
 its readers had brought this in.
 

@@ -1,5 +1,7 @@
 # An analyst's limit on rows held only for the cube
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** With a limit of 1,000 rows, an analyst shuffled 2.4 million by a left join, and as many by an inner join that was left to Spark
 after an error in a key. A reduced query that was refused ran again as it was written, and moved 1.2 million.
 

@@ -1,5 +1,7 @@
 # A sample of a join, or any other choice over one, differed between its readers
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** An audit found some 300,000 rows in `chosen EXCEPT ALL chosen`, for a seeded `TABLESAMPLE` of a join. The same held for `max_by` and `row_number()` through ties,
 and for a floating sum, which then did not equal its own maximum.
 

@@ -1,5 +1,7 @@
 # A secure node's scratch folder was open to the machine's other users
 
+**Found by.** A developer or a second reader, while nearby bugs were being fixed. Which of them was not recorded.
+
 **How it showed.** By reading. With `scratch` apart from `data`, the node's folder there had the usual permissions. It holds the executors' logs, which may quote
 the names that are HDFS's passwords.
 

@@ -1,5 +1,7 @@
 # A job over a query's RDD ran the join without the session's settings
 
+**Found by.** The query fuzzer.
+
 **How it showed.** The fuzzer's seed 100102479 raised an error only when it was run through `Dataset.rdd`. With `spark.sql.legacy.timeParserPolicy=LEGACY`,
 a join that parses dates then failed with "gave other rows when it was read again", where Spark answers.
 

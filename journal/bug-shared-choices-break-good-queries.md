@@ -1,5 +1,7 @@
 # Computing a choice over a join once made good queries fail, or left them to Spark
 
+**Found by.** A second reader, who tried to break an earlier fix.
+
 **How it showed.** A second reader tried [that fix](bug-sample-of-a-join-read-twice.md), and found four faults.
 
 1. Five of 200 queries of `bench/layered.py` failed with `PLAN_VALIDATION_FAILED_RULE_IN_BATCH`.

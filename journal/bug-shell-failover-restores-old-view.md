@@ -1,5 +1,7 @@
 # After a failover the shell restored a view's earlier path
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A view made with `USING parquet OPTIONS (path ...)` was replaced by one over another file. After the gateway was lost, it read the first file
 again.
 

@@ -1,5 +1,7 @@
 # The shell skipped statements with exit code 0, and ran some that were commented out
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** After an open quote, an open comment or the valid raw string `r'\'`, the rest of a script was dropped, loads included. A `CALL expire(1)`
 inside a nested comment was run.
 

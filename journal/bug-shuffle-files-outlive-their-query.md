@@ -1,5 +1,7 @@
 # A query's shuffle files stayed on an executor that had been suspected
 
+**Found by.** A developer or a second reader, while nearby bugs were being fixed. Which of them was not recorded.
+
 **How it showed.** If a query ended just after a fetch from a living executor had failed, its files stayed there until that executor ended.
 
 **Cause.** Spark forgets that executor's block manager until its next heartbeat, and tells only the block managers that it knows to remove a shuffle.

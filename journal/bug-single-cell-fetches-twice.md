@@ -1,5 +1,7 @@
 # A full join had a single cell fetch its input twice
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** In a night, a `FULL JOIN` without an equality shuffled twice its block's estimate. On a cluster, two such joins failed with `SLACK_EXHAUSTED`, without any fault.
 
 **Cause.** Spark's nested loop reads one side twice, and so does a range partitioning. Each reading fetched the survivors again, and was charged to the cell.

@@ -1,5 +1,7 @@
 # The sketches of many splits passed Spark's limit on results
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A ring of four filtered hops on 2,000 workers failed with `spark.driver.maxResultSize` when its table had 6,000 splits.
 
 **Cause.** Each split reports histograms whose size grows with the workers, and one job collected them all.

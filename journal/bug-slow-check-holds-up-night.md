@@ -1,5 +1,7 @@
 # One query whose planning never ended held up a whole night
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A night with a regular expression over constants, which Spark's optimiser evaluates, ran none of its other queries. So did one with such
 a filter on a joined table, which is evaluated on a sample when covering queries are chosen. Cancelling such a query freed neither its thread nor its turn.
 

@@ -1,5 +1,7 @@
 # A stage computed every group for a reader that wanted one
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A night's query about one account, which took seconds alone, began to join 300 billion pairs. Stages also moved thousands of
 times the first estimate, and a query failed when both copies of one were lost.
 

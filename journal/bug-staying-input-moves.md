@@ -1,5 +1,7 @@
 # The input that was said to stay was gathered into one task
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A night's join of the transfers with two small tables was told that the transfers stay where they are, and moved 15 times its estimate.
 
 **Cause.** A block over survivors was planned as broadcast joins without regard to how its largest input was read. Survivors that are few enough are gathered.

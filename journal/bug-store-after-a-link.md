@@ -1,5 +1,7 @@
 # A store or a cluster's folder with `..` after a link lay elsewhere
 
+**Found by.** A developer or a second reader, while nearby bugs were being fixed. Which of them was not recorded.
+
 **How it showed.** With `link` pointing to `real/below`, the store `link/../store` was made beside the link, and not in `real`, where every other
 program looks for it. So were `data`, `scratch` and `secrets` in a cluster's file.
 

@@ -1,5 +1,7 @@
 # A part that was stored once raised errors on rows that its readers dropped
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A grouping with `first()` and `1000 DIV sum(amount)`, under a correlated subquery, raised a division by zero although the query drops
 the groups whose total is 0. Spark answered.
 

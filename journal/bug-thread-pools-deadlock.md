@@ -1,5 +1,7 @@
 # Spark's pools of threads deadlocked a driver
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A night of nested scalar subqueries, 32 at once, stopped for good, and cancelling did not free the gateway. So did one
 query with 160 joins under `NOT IN`, and 32 queries of 48 joins each.
 

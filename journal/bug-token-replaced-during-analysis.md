@@ -1,5 +1,7 @@
 # A request went on if its token was replaced before its query began
 
+**Found by.** A developer who tried to get round the gateway's guards.
+
 **How it showed.** A script waited while its user's token was replaced, and then read a table, or added a user. A query in a long analysis did the same.
 
 **Cause.** A query was stopped if the gateway had learnt of its user's token after the query began, and a plain query begins only after

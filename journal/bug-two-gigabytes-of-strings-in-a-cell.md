@@ -1,5 +1,7 @@
 # Over 2 GiB of strings in a cell overflowed an int
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A join that fitted an 11 GB heap failed with `integer overflow`.
 
 **Cause.** An input's strings are unpacked into one array, and only the memory decided whether that was done.

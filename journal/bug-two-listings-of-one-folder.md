@@ -1,5 +1,7 @@
 # Two views of one folder, listed at different times, were joined as one source
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** Views of 10 and of 20 rows joined to 9 rows or to 19, by the order in which they were written. The answer is 10.
 
 **Cause.** `PlanEquivalence` trusted Spark's equality of file indexes and of file tables, which compares only the root paths.

@@ -1,5 +1,7 @@
 # Two nights that began together at one URL read two versions
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** Both found the folder empty, and a load came between their pins. Both exited with 0, and `night.json` named one version over the results of two.
 
 **Cause.** Each night wrote its first `night.json` over whatever was there.

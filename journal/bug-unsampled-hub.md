@@ -1,5 +1,7 @@
 # A hub that the sample missed exhausted the heap
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** Building a layout ran out of heap when a fifth of the rows had one key and lay at the table's end. An earlier exhaustion at 10 GB,
 whose cause was never found, may have been the same.
 

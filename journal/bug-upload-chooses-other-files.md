@@ -1,5 +1,7 @@
 # A load that uploads chose other files than one that reads in place
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** With `--connect`, a wildcard also loaded `_temporary` and hidden files, and dropped those that could not be read.
 A repeat with a published key exited with 2 once its files were gone.
 

@@ -1,5 +1,7 @@
 # An upload was swept away half-way, and the rest of it was acknowledged
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** An upload of 400 files had begun a day earlier by a gateway's clock. That gateway tidied up, the client went on,
 and the table had only the later files.
 

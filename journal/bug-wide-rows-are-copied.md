@@ -1,5 +1,7 @@
 # A table of long texts was broadcast
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A lookup in 400,000 accounts with 1.3 GB of notes exhausted the gateway's heap.
 
 **Cause.** `BroadcastPlanner` took every string for 20 bytes and every array for one element, and a file without a count for a row in every few bytes.

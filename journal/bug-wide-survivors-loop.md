@@ -1,5 +1,7 @@
 # Survivors that could never be fetched were computed again without end
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** An audit ran a night whose filter picked the few wide rows of a table. Each fetch ran out of heap, and the
 query never ended.
 

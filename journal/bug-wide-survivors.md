@@ -1,5 +1,7 @@
 # A single cell was sized by the average row
 
+**Found by.** The audit of `167f65e`.
+
 **How it showed.** A filter picked the one row in 50 that had a memo of 20 kB. Fetching those 400 MB exhausted the heap, which was taken for a lost
 layout, nine times over.
 

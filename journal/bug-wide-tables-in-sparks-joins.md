@@ -1,5 +1,7 @@
 # The store told Spark that wide tables were small
 
+**Found by.** A developer or a second reader, while nearby bugs were being fixed. Which of them was not recorded.
+
 **How it showed.** An outer join broadcast 20 MB of texts as if they were 28 kB, and would have done the same with gigabytes.
 
 **Cause.** `SnapshotScan` gave its rows times the schema's default size.
