@@ -6,27 +6,40 @@ Why things are as they are. The bugs that are still open are the README's [known
 
 Each entry says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 
+- [A machine that was cut off used up the retry budget with other executors' outputs](bug-accusation-with-small-cells.md)
+- [Two queries of one analyst could hold both layouts, so that the night ran unreduced](bug-analyst-holds-both-layouts.md)
+- [An analyst's long tasks could keep a night from running at all](bug-analyst-starves-night.md)
 - [The audit log missed parts of what was run, and queries that crashed a gateway during analysis](bug-audit-log-omissions.md)
 - [Two equal queries with `BETWEEN` both ran in a night](bug-between-has-no-equal.md)
 - [A wildcard character in a path multiplied a load's Parquet rows](bug-bracket-in-path-multiplies-rows.md)
+- [A join in place never ended after executors had arrived](bug-broadcast-tasks-decline-for-ever.md)
+- [A broken fetch from a small mapper was paid from a budget that had no reserve for it](bug-broken-fetch.md)
 - [A query that nobody had cancelled ended with "The query was cancelled."](bug-busy-executor-cancels-night.md)
 - [A cancelled query that had been reduced kept its cores](bug-cancel-reduced.md)
 - [`CancellationTest.whenAnotherStageOfTheQueryFails` timed out now and then](bug-cancellation-test-timed-out.md)
 - [The shell called a saved load cancelled](bug-cancelled-load-is-published.md)
+- [A cancelled task kept its core](bug-cancelled-task-keeps-its-core.md)
 - [A query with to_date('yesterday') got a copy of another's result](bug-clock-query-is-copied.md)
 - [A cold start could form a majority without the most advanced disk](bug-cold-start-leaves-out-the-best-disk.md)
+- [A column between two joins was computed before the subquery that guards it](bug-computed-before-its-guard.md)
+- [One large constant crashed a gateway](bug-constant-crashes-gateway.md)
 - [One flipped bit in a layout's file changed the answer](bug-corrupt-layout-file.md)
+- [A gateway that was cut off from the cluster kept its clients waiting, and said that it was ready](bug-cut-off-gateway.md)
 - [A damaged bzip2 file was loaded in part](bug-damaged-bz2-loads-in-part.md)
 - [One flipped bit in a Parquet footer of the embedded store invented rows](bug-damaged-footer-invents-rows.md)
 - [Two kinds of damaged Parquet file were loaded](bug-damaged-parquet-is-loaded.md)
+- [A field's name, a field's comment or a variant could become an operator's SQL](bug-data-became-sql.md)
 - [A filter on a date from 5 to 14 October 1582 skipped its rows](bug-date-filter-in-october-1582.md)
+- [A DISTINCT over more than 2^63 tuples failed with an overflow](bug-distinct-over-too-many-tuples.md)
 - [Text in a query or in its data decided an error's code, and halted a night](bug-error-text-halts-night.md)
+- [A query moved its rows although no client had taken its estimate](bug-estimate-told-to-nobody.md)
 - [EXPLAIN carried out the statement that it was to explain](bug-explain-carries-out-statement.md)
 - [After a failover, a result held the files of two runs](bug-failover-mixes-two-runs.md)
 - [A join that was left to Spark after an error failed if its condition read a shared choice](bug-fallback-misses-a-shared-choice.md)
 - [Two files of a night were taken for one query](bug-file-names-collide.md)
 - [Files of a folder were left out of a load in silence, or loaded many times](bug-files-left-out-of-a-folder.md)
 - [A filter failed over a table with wide decimals](bug-filter-fails-over-decimal-arrays.md)
+- [Under a covering query, a scan reported too few filtered rows](bug-filtered-rows-under-a-cover.md)
 - [A join read rows that had been deleted from a Delta table](bug-filters-of-a-scan-are-skipped.md)
 - [The command line gave up without asking a second time](bug-finder-gives-up-after-one-try.md)
 - [A result that could not be written to standard output gave exit code 0](bug-full-stdout-exits-0.md)
@@ -34,45 +47,91 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A join that only had to wait was refused with `DISK_FULL`](bug-half-written-tiles-count-twice.md)
 - [The size of a cell's hash table overflowed at 2^29 keys](bug-hash-table-overflow.md)
 - [On a secure cluster, anyone who reached HDFS could read every table, make an operator and delete loads](bug-hdfs-believes-strangers.md)
+- [A load of `{a,_b}.csv` left `_b.csv` out](bug-hidden-name-in-braces.md)
 - [A few unfinished requests silenced a supervisor, and so made its machine look lost](bug-idle-connections-silence-a-supervisor.md)
+- [A program could not read a join's RDD twice](bug-join-read-twice.md)
+- [A large join waited for ever for its own query's EXISTS or LIMIT](bug-join-waits-for-own-limit.md)
+- [A join whose key read two earlier tables became a Cartesian product](bug-key-from-two-tables.md)
+- [With Kryo, every query failed](bug-kryo-fails-every-query.md)
 - [A saved load ended with exit code 1 if its reply was damaged](bug-load-saved-but-exit-1.md)
+- [An analyst's local rows could read or crash a gateway's memory](bug-local-rows-read-memory.md)
+- [A status request of more than 4 KiB got no answer](bug-long-status-request-dropped.md)
+- [One executor took more rows than the retry budget could replace](bug-loss-after-a-long-wait.md)
+- [The loss of every copy of stored rows had no error code](bug-lost-copies-have-no-code.md)
+- [A lost data file gave FAILED and not CORRUPT_STORE](bug-lost-data-file-has-no-code.md)
+- [A machine that was lost twice could exhaust the retry budget](bug-machine-lost-twice.md)
+- [Three things grew with the data outside any budget](bug-memory-that-nobody-reserved.md)
 - [A correlated LIMIT counted the rows of several outer rows together](bug-nested-correlated-limits.md)
 - [A new master could kill the executor of a healthy worker](bug-new-master-kills-executors.md)
 - [In a night, a floating sum did not equal its own maximum](bug-night-float-sum-differs-from-itself.md)
+- [A night gave up while the gateway was busy with the night's own queries](bug-night-gives-up-behind-own-queries.md)
+- [A single task's hash join ran out of memory, and raised errors on rows that it dropped](bug-night-hash-join-out-of-memory.md)
+- [A night passed over an analyst's link that led nowhere](bug-night-ignored-a-broken-link.md)
 - [A night read the latest version although a setting named another](bug-night-ignores-version-setting.md)
+- [A night's file could use hints, which its author cannot](bug-night-obeyed-hints.md)
 - [In a night, OFFSET and first() read an ordered LIMIT in the order of a key](bug-night-offset-of-a-laid-out-limit.md)
+- [Cells and layouts left Spark no memory](bug-night-out-of-heap.md)
 - [In a night, `rand()` in a join's condition failed the query](bug-night-rand-in-a-join.md)
 - [An analyst's file in a night ran with the rights of the operator who started the night](bug-night-runs-analysts-commands.md)
 - [In a night, a comparison with a scalar subquery lost rows at a change of the clocks](bug-night-subquery-at-clock-change.md)
 - [In a night, a subquery that Spark had copied made its arbitrary choice twice](bug-night-subquery-chooses-twice.md)
 - [A resumed night swept away another command's draft, which was then published in part](bug-night-sweeps-live-draft.md)
+- [A layout could be too large to build again after one loss](bug-no-room-to-rebuild.md)
 - [A join lost rows if one column was two of its keys, under two names](bug-one-column-two-keys.md)
+- [Rows that cannot be computed again kept one copy beside a living peer](bug-one-copy-beside-a-living-peer.md)
 - [One full disk could drive every executor away](bug-one-full-disk-drives-executors-away.md)
+- [One lost executor failed a join that reads other joins](bug-one-loss-under-nested-joins.md)
 - [One old disk could stop the cluster for good](bug-one-old-disk-stops-the-cluster.md)
+- [One query killed every executor in turn](bug-one-query-kills-every-executor.md)
+- [Padding kept a request out of the audit log](bug-padded-request.md)
 - [With --pairwise, Spark's own wrong answers were published as complete](bug-pairwise-has-sparks-wrong-answers.md)
 - [Parquet files in `column=value` folders were left out or given other values](bug-parquet-partition-folders.md)
 - [Columns of Parquet files were lost or altered in a load](bug-parquet-values-altered.md)
+- [The audit log gave a plain query's error in the data as FAILED](bug-plain-error-audited-as-failed.md)
+- [Five or more positional parameters got each other's values](bug-positional-parameters-mixed-up.md)
 - [Printing altered results](bug-printed-rows-altered.md)
 - [A command could wait for ever after its query had ended](bug-progress-watcher-waits-for-ever.md)
 - [`""` became NULL in a numeric CSV column, and a very large upload ran out of blocks](bug-quoted-empty-field-and-long-uploads.md)
 - [A lost executor lost and repeated rows that were shuffled by a random value](bug-random-shuffle-loses-rows.md)
 - [A join's RDD lost and repeated rows when it was repartitioned and an executor died](bug-rdd-repartition-after-a-loss.md)
 - [A replaced token still worked on a call that had been opened before](bug-replaced-token-still-works.md)
+- [A client that had all its rows was told that its query still ran](bug-report-says-running.md)
+- [A reduced query ran a second time behind its estimate](bug-rerun-outgrows-estimate.md)
 - [A resumed night published one result inside another](bug-results-nest.md)
 - [A resumed night kept the results of another store, time zone or setting](bug-resumed-night-keeps-foreign-results.md)
 - [An analyst could run shell commands on the executors through an argument of `rings`](bug-rings-window-runs-commands.md)
+- [A ROLLUP over a join failed if its input had one column twice](bug-rollup-over-a-repeated-column.md)
+- [An analyst's limit on rows held only for the cube](bug-row-limit-bypassed.md)
 - [A sample of a join, or any other choice over one, differed between its readers](bug-sample-of-a-join-read-twice.md)
+- [A secure node's scratch folder was open to the machine's other users](bug-scratch-open-to-other-users.md)
+- [A job over a query's RDD ran the join without the session's settings](bug-settings-lost-under-an-rdd.md)
 - [Computing a choice over a join once made good queries fail, or left them to Spark](bug-shared-choices-break-good-queries.md)
 - [After a failover the shell restored a view's earlier path](bug-shell-failover-restores-old-view.md)
 - [The shell skipped statements with exit code 0, and ran some that were commented out](bug-shell-splits-scripts-wrongly.md)
+- [A query's shuffle files stayed on an executor that had been suspected](bug-shuffle-files-outlive-their-query.md)
+- [A full join had a single cell fetch its input twice](bug-single-cell-fetches-twice.md)
+- [The sketches of many splits passed Spark's limit on results](bug-sketches-pass-the-result-limit.md)
+- [One query whose planning never ended held up a whole night](bug-slow-check-holds-up-night.md)
+- [A stage computed every group for a reader that wanted one](bug-stage-ignores-its-readers-filter.md)
+- [The input that was said to stay was gathered into one task](bug-staying-input-moves.md)
+- [A store or a cluster's folder with `..` after a link lay elsewhere](bug-store-after-a-link.md)
+- [A part that was stored once raised errors on rows that its readers dropped](bug-stored-rows-raise-unwanted-error.md)
+- [Spark's pools of threads deadlocked a driver](bug-thread-pools-deadlock.md)
 - [A condition with a subnormal factor filtered rows that it passes](bug-tiny-factor-becomes-a-range.md)
+- [A request went on if its token was replaced before its query began](bug-token-replaced-during-analysis.md)
 - [A path with `..` after a link loaded another file](bug-two-dots-after-a-link.md)
+- [Over 2 GiB of strings in a cell overflowed an int](bug-two-gigabytes-of-strings-in-a-cell.md)
 - [Two views of one folder, listed at different times, were joined as one source](bug-two-listings-of-one-folder.md)
 - [Two nights that began together at one URL read two versions](bug-two-nights-share-one-folder.md)
+- [After a failover, a shell's unpin() left the version held](bug-unpin-after-a-failover.md)
+- [A hub that the sample missed exhausted the heap](bug-unsampled-hub.md)
 - [A load that uploads chose other files than one that reads in place](bug-upload-chooses-other-files.md)
 - [An upload was swept away half-way, and the rest of it was acknowledged](bug-upload-swept-half-way.md)
 - [A pinned session read the latest version through a temporary view or a SQL function](bug-view-ignores-the-pin.md)
+- [A table of long texts was broadcast](bug-wide-rows-are-copied.md)
 - [Survivors that could never be fetched were computed again without end](bug-wide-survivors-loop.md)
+- [A single cell was sized by the average row](bug-wide-survivors.md)
+- [The store told Spark that wide tables were small](bug-wide-tables-in-sparks-joins.md)
 
 ## Design decisions, measurements and checks
 
@@ -80,19 +139,24 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Bounds, however they are spelled](bounds.md)
 - [What a reduced query promises before its first pass](ceilings.md)
 - [The check of the first fixes after the audit](check-of-the-first-fixes.md)
+- [The check of the second fixes after the audit](check-of-the-second-fixes.md)
 - [Keys that collide](colliding-keys.md)
 - [Computed inputs as temporary tables](computed-tables.md)
 - [Other people's tests](conformance.md)
 - [What a night's query costs apart from its join](cost-of-a-query.md)
+- [What the fixes cost the layered night](cost-of-the-fixes.md)
 - [CSV: exact values, and the number of the bad line](csv.md)
 - [Equal queries run once](equal-queries.md)
 - [What the estimate means for a query of several blocks](estimates-of-several-blocks.md)
 - [One round for many queries](families.md)
+- [The faults on a secure cluster](faults-on-a-secure-cluster.md)
 - [Checking the promises from outside](faults.md)
 - [Fewer rows: what each means saves](fewer-rows.md)
 - [What many VMs showed that one machine had not](first-run-at-scale.md)
+- [Ten thousand new seeds on the fixed code](fuzzing-the-fixes.md)
 - [Testing the join from outside](fuzzing.md)
 - [Does a gateway leak?](gateway-memory.md)
+- [Trying to get round the security fixes](getting-round-the-guards.md)
 - [Letting 400 analysts into one Spark driver](guarding-connect.md)
 - [Fuzzing what we parse](hostile-bytes.md)
 - [Joins that left cores idle](idle-cores.md)
@@ -135,3 +199,4 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Telling a client that its connection is gone](stray-clients.md)
 - [Keeping the daemons alive, and quick to notice silence](supervising.md)
 - [The tile shuffle, and an estimate that is exact](tile-shuffle.md)
+- [What four withdrawals cost the night](withdrawals.md)

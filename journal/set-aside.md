@@ -17,12 +17,12 @@ Their journal and their last note name these bugs, which `167f65e` has too.
 | Tiles that are being written count twice, so a join is refused | [Fixed](bug-half-written-tiles-count-twice.md) |
 | One full disk drives every executor away | [Fixed](bug-one-full-disk-drives-executors-away.md) |
 | Text in a query decides an error's code, and halts a night | [Fixed](bug-error-text-halts-night.md) |
-| A machine that is lost twice can exhaust the retry budget | Open, as `machine-lost-twice`. The two mends there were written for the new scheduler, and removed only half of the cases |
-| A reduced query runs again behind its estimate | Open, as `rerun-outgrows-estimate` |
+| A machine that is lost twice can exhaust the retry budget | [Fixed](bug-machine-lost-twice.md) |
+| A reduced query runs again behind its estimate | [Fixed](bug-rerun-outgrows-estimate.md) |
 | One analyst's batches can hold both layouts | [Fixed](bug-analyst-holds-both-layouts.md) |
-| Losing both copies of a stage fails its query | Open, as `stage-lost`. It was not mended there either |
-| Spark's pool for exchanges deadlocks | Open, as `thread-pools-deadlock`. It was not mended there either |
+| Losing both copies of a stage fails its query | Stages are [withdrawn](withdrawals.md) |
+| Spark's pool for exchanges deadlocks | [Fixed](bug-thread-pools-deadlock.md) |
 | Two refusals far apart halt a night | [Fixed](bug-night-gives-up-behind-own-queries.md) |
 
-The open ones are among the README's [known issues](../README.md#known-issues). The note also speaks of three more bugs that a reader found and that
+The note also speaks of three more bugs that a reader found and that
 were mended. It does not say what they were, or whether `167f65e` has them.
