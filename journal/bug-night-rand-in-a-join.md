@@ -12,6 +12,6 @@
 **Test.** `ExcludedRowsTest.aSingleTaskMayDrawRandomValuesInItsJoin`.
 
 **A second reader** found the same failure with `rand()` in a key, as in `x + floor(rand()) IN (SELECT ...)`. Leaving that join to
-Spark does not help, since Spark then shuffles by the key and does not initialise it either. It is the known issue `night-rand-in-a-key`.
+Spark does not help, since Spark then shuffles by the key and does not initialise it either. That was [mended later](bug-night-hash-join-out-of-memory.md).
 
 **Cost.** Such a join may have a shuffle that it did not have.

@@ -8,8 +8,8 @@ query never ended.
 **Cause.** A failed fetch counts as a lost layout. `SurvivorService` applied its limit on losses only when the next reduction had
 failed too, and here each succeeded.
 
-**Fix.** The limit applies to every loss, so the ninth fails the query with `WORKERS_LOST`. The cell is still sized by the average
-row, which is the known issue `wide-survivors`.
+**Fix.** The limit applies to every loss, so the ninth fails the query with `WORKERS_LOST`. The cell was still sized by the average
+row, which was [mended later](bug-wide-survivors.md).
 
 **Test.** `RepeatedLossesTest.survivorsThatCanNeverBeReadFailTheirQuery`.
 
