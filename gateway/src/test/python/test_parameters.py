@@ -1,8 +1,11 @@
 """A parameter stands for its own value, and for nothing else."""
 
+import datetime
+import decimal
 import uuid
 
 import pytest
+from conftest import ADMIN_TOKEN
 from pyspark.sql import functions as F
 from pyspark.sql.connect import proto
 
@@ -43,3 +46,23 @@ def test_a_variant_is_not_read_as_sql(admin):
     admin.sql("SET VAR quoted = CAST(:text AS VARIANT)", {"text": "' || upper('x') || '"})
     with pytest.raises(Exception, match="would read as SQL"):
         admin.sql("EXECUTE IMMEDIATE 'SELECT CAST(? AS STRING)' USING quoted").collect()
+
+
+@pytest.mark.parametrize("value", [-1, -(2**40), -1.5, decimal.Decimal("-1.5")])
+def test_a_negative_value_after_a_minus_starts_no_comment(ann, value):
+    text = "\n, upper('x') --"
+    assert tuple(ann.sql("SELECT 5-?, ?", [value, text]).first()) == (5 - value, text)
+    assert tuple(ann.sql("SELECT 5-:a, :b", {"a": value, "b": text}).first()) == (5 - value, text)
+
+
+def test_a_negative_value_of_execute_immediate_starts_no_comment(admin):
+    assert tuple(admin.sql("EXECUTE IMMEDIATE 'SELECT 5-?, 7' USING -1").first()) == (6, 7)
+
+
+def test_a_timestamp_keeps_its_instant_in_the_hour_that_clocks_repeat(gateway):
+    session = gateway.connect(ADMIN_TOKEN)
+    session.conf.set("spark.sql.session.timeZone", "America/New_York")
+    instant = datetime.datetime(2026, 11, 1, 6, 30, 0, 7, tzinfo=datetime.timezone.utc)
+    nested = F.array(F.struct(F.create_map(F.lit(1), F.lit(instant)).alias("m"), F.lit(None).alias("none")))
+    row = session.sql("SELECT unix_micros(:t), unix_micros(:n[0].m[1]), :n[0].none", {"t": instant, "n": nested}).first()
+    assert tuple(row) == (1793514600000007, 1793514600000007, None)

@@ -3,6 +3,7 @@ package hypercube.gateway.sql;
 import hypercube.gateway.access.StatementGuard;
 import hypercube.gateway.access.User;
 import hypercube.gateway.query.ServerContext;
+import hypercube.spark.fixes.PastedParameter;
 import hypercube.store.error.CodedException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,7 +48,8 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
             }
         }
         ParameterGuard.check(context);
-        return statement(spark.parsePlanWithParameters(sql, PositionalParameters.inOrder(context)));
+        return statement(
+                spark.parsePlanWithParameters(sql, PastedParameter.allIn(PositionalParameters.inOrder(context))));
     }
 
     @Override
