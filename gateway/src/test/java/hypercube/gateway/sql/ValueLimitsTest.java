@@ -7,7 +7,9 @@ import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.store.error.ErrorCode;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -49,6 +51,7 @@ class ValueLimitsTest {
                 "SELECT size(sequence(1L, 2000000000L * size(array(id)))) FROM range(1)",
                 "SELECT hash(array_repeat(id, 2000000000)) FROM range(1)",
                 "SELECT replace(s, 'a', s) FROM VALUES (repeat('a', 500000)) AS t(s)",
+                "SELECT regexp_replace(s, '.+', repeat('$0', 200000)) FROM VALUES (repeat('a', 500000)) AS t(s)",
                 "SELECT array_join(sequence(1, 100000), s) FROM VALUES (repeat('a', 500000)) AS t(s)",
                 "SELECT transform(sequence(1, 100000), i -> repeat('x', n)) FROM VALUES (10000000) AS t(n)",
                 "SELECT aggregate(sequence(1, 40), s, (sum, i) -> sum || sum) FROM VALUES ('x') AS t(s)",
@@ -57,6 +60,29 @@ class ValueLimitsTest {
             })
     void aValueThatFitsNowhereIsRefused(String sql) {
         assertRefused(sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT try_to_binary(repeat('0123456789', n), 'utf-8') FROM VALUES (2000000000) AS t(n)",
+                "SELECT try_add(DATE'2020-01-01', size(sequence(id, 2000000000L))) FROM range(1)",
+                "SELECT try_aes_decrypt(repeat('0123456789', 2000000000 + int(id)), 'k') FROM range(1)"
+            })
+    void aRefusalIsNotTakenForANull(String sql) {
+        assertRefused(sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"replace", "regexp_replace"})
+    void aReplacementIsChargedByItsMatches(String function) {
+        String call = "SELECT length(" + function + "(s || 'b', '%s', s)) FROM VALUES (repeat('a', 500000)) AS t(s)";
+        assertEquals(1000000, session.sql(call.formatted("b")).first().getInt(0));
+        assertRefused(call.formatted("a"));
+
+        var rows = session.createDataset(Collections.nCopies(20000, "a".repeat(1000)), Encoders.STRING());
+        var lengths = rows.selectExpr("length(" + function + "(value, 'b', value))");
+        assertEquals(20000, lengths.collectAsList().size());
     }
 
     @Test
@@ -93,6 +119,9 @@ class ValueLimitsTest {
             SELECT hex(lpad(x'01', int(id), x'ff')) FROM range(3, 4)                              # FFFF01
             SELECT hex(lpad(x'01', n, x'ff')) FROM VALUES (3) AS t(n)                             # FFFF01
             SELECT size(sequence(DATE'2020-01-01', DATE'2020-01-01' + int(id))) FROM range(3, 4)  # 4
+            SELECT try_to_binary(repeat('z', int(id)), 'hex') FROM range(3, 4)                    # null
+            SELECT try_add(DATE'2020-01-01', int(id DIV 0)) FROM VALUES (3) AS t(id)              # null
+            SELECT try_add(DATE'2020-01-01', int(id)) FROM range(3, 4)                            # 2020-01-04
             SELECT get(sequence(1L, 5000L), 9000)                                                 # null
             SELECT size(sequence(id, 1)) FROM range(3, 4)                                         # 3
             SELECT concat_ws(s, NULL, 'a', array('b')) || upper(s) FROM VALUES ('x') AS t(s)      # axbX

@@ -151,10 +151,15 @@ object BoundedCall {
 
   private final case class Checked(call: Expression) extends (Array[Any] => Any) {
     @transient private lazy val forecast = ValueSizes.forecast(call).get
+    @transient private lazy val measured = BoundedValue.Measure(call.prettyName, call.dataType, isKept = true)
 
+    /** An upper bound only keeps a value from being made. What a query keeps is charged at its real size. */
     override def apply(values: Array[Any]): Any = {
-      ValueBudget.charge(call.prettyName, forecast.bytes(values(_)), isKept = true)
-      call.eval(new GenericInternalRow(values))
+      val rough = forecast.bytes(values(_))
+      val bytes = if (rough > FoldedBytes) ValueSizes.byMatches(call, values).getOrElse(rough) else rough
+      ValueBudget.charge(call.prettyName, bytes, isKept = !forecast.isUpperBound)
+      val result = call.eval(new GenericInternalRow(values))
+      if (forecast.isUpperBound) measured(result) else result
     }
   }
 

@@ -30,11 +30,16 @@ private object ValueLimitsExtension {
 
   private lazy val boundFunctions: Unit = {
     val registry = FunctionRegistry.builtin
-    for (name <- registry.listFunction(); info <- registry.lookupFunction(name) if Groups(info.getGroup)) {
+    for (name <- registry.listFunction(); info <- registry.lookupFunction(name)) {
+      val changes = Seq(passingRefusals _).filter(_ => name.funcName.startsWith("try_")) ++
+        Seq(bounded _).filter(_ => Groups(info.getGroup))
       val build = registry.lookupFunctionBuilder(name).get
-      registry.registerFunction(name, info, arguments => bounded(build(arguments)))
+      if (changes.nonEmpty) registry.registerFunction(name, info, build.andThen(Function.chain(changes)))
     }
   }
+
+  private def passingRefusals(call: Expression): Expression =
+    call.transform { case TryEval(attempt) => TryUnlessRefused(attempt) }
 
   private def bounded(call: Expression): Expression = call match {
     case _: HigherOrderFunction =>

@@ -1,9 +1,12 @@
 package hypercube.spark.limits
 
+import java.nio.charset.StandardCharsets.ISO_8859_1
+
+import org.apache.commons.lang3.StringUtils
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
-import org.apache.spark.sql.catalyst.util.{ArrayData, MapData}
+import org.apache.spark.sql.catalyst.util.{ArrayData, CollationFactory, MapData}
 import org.apache.spark.sql.catalyst.util.DateTimeConstants.MICROS_PER_DAY
 import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.{CalendarInterval, UTF8String, VariantVal}
@@ -72,6 +75,25 @@ private object ValueSizes {
         }
       case _ => None
     }
+  }
+
+  /** A closer bound for a replacement, at the price of searching its text. */
+  def byMatches(call: Expression, values: Array[Any]): Option[Double] = (call, values) match {
+    case (replace: StringReplace, Array(text: UTF8String, sought: UTF8String, replacement: UTF8String))
+        if CollationFactory.fetchCollation(replace.collationId).isUtf8BinaryType =>
+      def bytewise(string: UTF8String) = new String(string.getBytes, ISO_8859_1)
+      Some(text.numBytes + StringUtils.countMatches(bytewise(text), bytewise(sought)).toDouble * replacement.numBytes)
+    case (replace: RegExpReplace, Array(text: UTF8String, sought, replacement: UTF8String, position: Int)) =>
+      val (source, references) = (text.toString, replacement.toString.count(_ == '$'))
+      val matcher = RegExpUtils.getPatternAndLastRegex(sought, call.prettyName, replace.collationId)._1.matcher(source)
+      matcher.region((position - 1).min(source.length), source.length)
+      var characters = source.length.toDouble
+      while (matcher.find()) {
+        val longestGroup = (0 to matcher.groupCount).map(group => matcher.end(group) - matcher.start(group)).max
+        characters += replacement.numBytes + references.toDouble * longestGroup
+      }
+      Some(characters * text.numBytes / source.length)
+    case _ => None
   }
 
   private def ofField(holder: SpecializedGetters, index: Int, dataType: DataType): Double =
