@@ -183,9 +183,10 @@ def test_a_nights_hints_are_ignored_as_an_analysts_are(admin):
         assert bool(json.loads(admin.sql(call, {"sql": sql}).first().report)["blocks"]) == is_ours
 
 
-@pytest.mark.parametrize("offsets", [(0, 3, 4000), (0, 4000, 5)])
-def test_local_rows_read_no_memory_beyond_their_own(ann, offsets):
-    table, stream = pyarrow.table({"s": ["abc", "de"]}), pyarrow.BufferOutputStream()
+@pytest.mark.parametrize("offsets", [(0, 3, 4000), (0, 4000, 5), (0, 5, 3)])
+@pytest.mark.parametrize("column", [["abc", "de"], [[{"s": "abc"}, {"s": "de"}]], [[7, 7, 7], [7, 7]]])
+def test_local_rows_read_no_memory_beyond_their_own(ann, column, offsets):
+    table, stream = pyarrow.table({"s": column}), pyarrow.BufferOutputStream()
     with pyarrow.ipc.new_stream(stream, table.schema) as writer:
         writer.write_table(table)
     plan, honest = proto.Plan(), stream.getvalue().to_pybytes()
@@ -202,3 +203,10 @@ def test_honest_local_rows_of_every_kind_pass(ann):
     columns = ", ".join(f"c{at} {kind}" for at, kind in enumerate(kinds))
     for rows in ([row, (None,) * len(row)], [(None,) * len(row)], []):
         assert ann.createDataFrame(rows, columns).count() == len(rows)
+
+
+@pytest.mark.parametrize("start", [0, 1, 3])
+def test_an_honest_slice_of_an_arrow_table_passes(ann, start):
+    """Arrow's writer leaves offsets in a slice that belong to none of its rows."""
+    table = pyarrow.table({"l": [[str(n)] * (n % 3) for n in range(99)]}).slice(start, 1)
+    assert [row.asDict() for row in ann.createDataFrame(table).collect()] == table.to_pylist()

@@ -4,14 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.apache.arrow.memory.RootAllocator;
-import org.apache.arrow.vector.BaseLargeVariableWidthVector;
-import org.apache.arrow.vector.BaseVariableWidthVector;
-import org.apache.arrow.vector.FieldVector;
-import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.spark.connect.proto.ConfigRequest;
 import org.apache.spark.connect.proto.CreateDataFrameViewCommand;
 import org.apache.spark.connect.proto.LocalRelation;
@@ -61,7 +55,6 @@ public record RequestGuard(User user, ResultPathGuard pathGuard) {
     /** Values and their types, except user-defined types, which name a class. */
     private static final Pattern VALUE = Pattern.compile("Expression\\.Literal(\\.\\w+)?|DataType(\\.(?!UDT)\\w+)?");
 
-    private static final long MOST_ROW_BYTES = 1L << 30;
     private static final Set<String> FORMATS = Set.of("parquet", "csv", "json");
     private static final Set<String> FILE_OPTIONS = Set.of("header", "sep", "inferschema");
 
@@ -95,28 +88,11 @@ public record RequestGuard(User user, ResultPathGuard pathGuard) {
 
     /** Spark trusts the offsets in Arrow data, and would copy whatever lies in the gateway's memory beyond it. */
     private void checkRows(LocalRelation rows) {
-        try (var memory = new RootAllocator(MOST_ROW_BYTES);
-                var batches = new ArrowStreamReader(rows.getData().newInput(), memory)) {
-            while (batches.loadNextBatch()) {
-                batches.getVectorSchemaRoot().getFieldVectors().forEach(RequestGuard::checkOffsets);
-            }
-            Objects.checkIndex(rows.getData().size(), batches.bytesRead() + 1);
+        try {
+            CheckedArrowReader.check(rows.getData());
         } catch (IOException | RuntimeException malformed) {
             throw user.forbidden("send rows that are not valid Arrow data");
         }
-    }
-
-    /** All that the buffer holds, since a list may point past its elements' count. Arrow checks the other reads. */
-    private static void checkOffsets(FieldVector column) {
-        if (column instanceof BaseVariableWidthVector || column instanceof BaseLargeVariableWidthVector) {
-            var offsets = column.getOffsetBuffer();
-            int width = column instanceof BaseVariableWidthVector ? Integer.BYTES : Long.BYTES;
-            for (long at = 0; at + width <= offsets.capacity(); at += width) {
-                long offset = width == Integer.BYTES ? offsets.getInt(at) : offsets.getLong(at);
-                Objects.checkIndex(offset, column.getDataBuffer().capacity() + 1);
-            }
-        }
-        column.getChildrenFromFields().forEach(RequestGuard::checkOffsets);
     }
 
     private void checkSettings(ConfigRequest.Operation config) {
