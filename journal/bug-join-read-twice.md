@@ -9,7 +9,7 @@ have had to wait for itself.
 
 **Fix.** Outside the join's own query, each stage, each of its partitions and each read within a task is a reader of its own. Before a task opens
 another read, `JoinReaders` takes the rest of the one before into a buffer that can spill. Two reads of one partition that are opened together share
-that buffer, so `zip` pairs each row with itself.
+that buffer, so `zip` pairs each row with itself. [A later fix](bug-readers-wait-for-each-other.md) ended the waiting between readers.
 
 **Test.** `RereadJoinTest`, which also zips a join with itself and takes its product with itself.
 

@@ -10,17 +10,21 @@ import hypercube.spark.executor.DriverRequest;
 import hypercube.spark.executor.TaskPlace;
 import hypercube.spark.fuzz.Snapshots;
 import hypercube.testing.KnownIssue;
+import java.io.File;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskCommitDenied;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
@@ -143,6 +147,35 @@ class ChangingExecutorsTest {
             ledger.answer(new DriverRequest.ChargeSurvivors(1, 0));
             assertEquals(List.of(false, true), List.of(ledger.answer(newcomer), ledger.answer(survivor)));
         }
+    }
+
+    /** The executor lives, so it is asked to make its lost output again from the cells that it is thought to have kept. */
+    @Test
+    void anExecutorThatHasLostItsFilesFetchesItsCellsAgain() {
+        spark.conf().set("spark.hypercube.workers", 48);
+        var sql =
+                "SELECT a.id FROM range(30000) a JOIN range(30000) b ON a.id = b.id + 1 JOIN range(30000) c ON c.id = b.id";
+        MapPartitionsFunction<Row, Long> countAfterALoss = rows -> {
+            if (TaskContext.get().stageAttemptNumber() == 0 && TaskContext.get().attemptNumber() == 0) {
+                SparkEnv.get().blockManager().diskBlockManager().getAllFiles().foreach(File::delete);
+            }
+            long count = 0;
+            for (; rows.hasNext(); rows.next()) count++;
+            return List.of(count).iterator();
+        };
+        var counts = spark.sql(sql).repartition(1).mapPartitions(countAfterALoss, Encoders.LONG());
+        assertEquals(List.of(29_999L), assertDoesNotThrow(counts::collectAsList));
+    }
+
+    /** The loss of its mapper breaks off every cell's fetch, at worst just before the end. */
+    @Test
+    void theEstimateCoversFetchingOneLargeSplitTwice() {
+        var sql = """
+            SELECT count(*) FROM (SELECT id, rpad(id, 400, 'x') AS text FROM range(0, 100000, 1, 1)) a
+            JOIN range(0, 5000, 1, 3) b ON b.id = a.id % 5000 AND substr(a.text, int(b.id % 100) + 1, 1) != ''""";
+        var outcome = Outcome.of(spark, sql).assertAnswer(new Answer(List.of("100000")));
+        double mayMove = 1.5 * outcome.figure("estimated_rows");
+        assertTrue(mayMove >= 2 * 100_000, outcome::toString);
     }
 
     @Test

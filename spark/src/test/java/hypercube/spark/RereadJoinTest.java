@@ -2,9 +2,12 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
@@ -19,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class RereadJoinTest {
     private static final String PAIRS = "SELECT a.id AS x, b.id AS y FROM t a JOIN t b ON b.src = a.dst";
+    private static final CountDownLatch BEGUN = new CountDownLatch(1);
+    private static final CountDownLatch READ = new CountDownLatch(1);
 
     private final SparkSession spark = LocalSpark.session();
 
@@ -69,6 +74,42 @@ class RereadJoinTest {
         assertCountsAsSparkDoes(() -> {
             var rows = spark.sql(PAIRS + " WHERE a.id < 20").javaRDD();
             return rows.cartesian(rows).count();
+        });
+    }
+
+    /** The first task stays in the middle of a partition until the second has read all of that partition. */
+    @Test
+    void whileAnotherReaderStandsStill() {
+        spark.conf().set("spark.hypercube.slices", 2);
+        var rows = spark.sql(PAIRS).javaRDD();
+        var holder = rows.mapPartitions(some -> {
+            long count = 0;
+            for (; some.hasNext(); some.next()) {
+                if (count++ == 0) {
+                    BEGUN.countDown();
+                    assertTrue(READ.await(20, TimeUnit.SECONDS), "The other reader waits for this one");
+                }
+            }
+            return List.of(count).iterator();
+        });
+        var first = holder.coalesce(1).collectAsync();
+        assertTrue(assertDoesNotThrow(() -> BEGUN.await(60, TimeUnit.SECONDS)));
+        long second = rows.count();
+        READ.countDown();
+
+        long expected = Outcome.withoutEngine(spark, () -> spark.sql(PAIRS).count());
+        assertEquals(expected, second);
+        assertEquals(expected, assertDoesNotThrow(() -> first.get()).stream().reduce(0L, Long::sum));
+    }
+
+    /** Each pipe reads its input on a thread of its own. */
+    @Test
+    void byTwoThreadsOfOneTask() {
+        spark.conf().set("spark.hypercube.slices", 4);
+        assertCountsAsSparkDoes(() -> {
+            var rows = spark.sql("SELECT a.id, b.id FROM range(3000) a JOIN range(3000) b ON a.id % 100 = b.id % 100")
+                    .javaRDD();
+            return rows.pipe("cat").zip(rows.pipe("cat")).count();
         });
     }
 

@@ -4,6 +4,7 @@ import hypercube.core.plan.GridPlan;
 import hypercube.core.report.JoinReport;
 import hypercube.core.shuffle.Slice;
 import hypercube.core.shuffle.TileTotals;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -22,7 +23,7 @@ import java.util.Set;
  *
  * <ol>
  *   <li>An attempt can finish only by being told that it is done, which <i>commits</i> its partition: every later
- *       attempt at that partition repeats the same slices.
+ *       attempt at that partition repeats the same slices. A second reader of the partition commits it early.
  *   <li>If an attempt ends before it has committed, its slices wait again, and it is never told that it is done.
  *   <li>The last partition is not committed while any slice waits.
  * </ol>
@@ -171,6 +172,11 @@ public final class JoinStageScheduler {
         }
         TaskAttemptState state = partitions.attempts().computeIfAbsent(attempt, TaskAttemptState::new);
         finishSlice(state);
+        if (partition.owner != null
+                && partition.owner.attempt.execution() != attempt.execution()
+                && !stoppedEarly.contains(partition.owner)) {
+            commitAhead(partition.owner);
+        }
         if (partition.committed != null) {
             // While a duplicate waited, the first attempt finished. The host will ask again only if it must.
             boolean isNeedless = state.duplicate && partition.committer.execution() == attempt.execution();
@@ -186,6 +192,7 @@ public final class JoinStageScheduler {
             revoke(partition.owner);
         }
         partition.owner = state;
+        state.duplicate = false;
         return stoppedEarly.isEmpty() ? assigner.assign(state, held) : partitions.commit(state);
     }
 
@@ -234,6 +241,29 @@ public final class JoinStageScheduler {
      */
     public synchronized void dropped() {
         accounting.renew();
+    }
+
+    /**
+     * Commits a partition while its owner is still reading it, so that another reader need not wait for that one, which
+     * may be waiting for it in turn. The partition gets the rest of the owner's group, or all that waits if it is the
+     * last. The owner then goes on as if it repeated the partition.
+     */
+    private void commitAhead(TaskAttemptState owner) {
+        Set<FetchGroup> rest = new LinkedHashSet<>();
+        if (owner.group != null) {
+            rest.add(owner.group);
+        }
+        if (partitions.uncommitted() == 1) {
+            rest.addAll(groups.attended());
+            rest.addAll(groups.unattended());
+        }
+        List<AssignedSlice> slices = new ArrayList<>(owner.taken);
+        for (FetchGroup group : rest) {
+            group.waiting.forEach(slice -> slices.add(new AssignedSlice(group, slice)));
+            group.waiting.clear();
+            groups.review(group);
+        }
+        partitions.commitTo(owner, slices);
     }
 
     private void finishSlice(TaskAttemptState state) {

@@ -96,13 +96,19 @@ final class OutputPartitionTracker {
     }
 
     SchedulerReply commit(TaskAttemptState state) {
-        OutputPartition partition = of(state.attempt);
-        partition.committed = state.taken;
-        partition.committedRows = partition.groups().mapToLong(FetchGroup::rows).sum();
-        partition.committer = state.attempt;
-        uncommitted--;
+        commitTo(state, state.taken);
         dismiss(state);
         return new SchedulerReply.Done();
+    }
+
+    /** The slices begin with those that the owner has taken. */
+    void commitTo(TaskAttemptState owner, List<AssignedSlice> slices) {
+        OutputPartition partition = of(owner.attempt);
+        partition.committed = slices;
+        partition.committedRows = partition.groups().mapToLong(FetchGroup::rows).sum();
+        partition.committer = owner.attempt;
+        partition.owner = null;
+        uncommitted--;
     }
 
     /** The attempt will not ask again. */

@@ -90,7 +90,7 @@ final class SliceAssigner {
         if (!held.contains(group.id)) {
             if (askedAgain) {
                 accounting.allow(group.manifest);
-            } else {
+            } else if (!partition.committer.equals(state.attempt)) {
                 events.note("Executor %s joins part of cell %d again, since its output was lost"
                         .formatted(state.executor(), group.cell));
             }

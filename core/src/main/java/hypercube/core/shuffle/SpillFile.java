@@ -1,5 +1,6 @@
 package hypercube.core.shuffle;
 
+import hypercube.core.tile.CorruptBlockException;
 import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.TileBlockHeader;
 import java.io.IOException;
@@ -21,6 +22,7 @@ final class SpillFile implements AutoCloseable {
     private RandomAccessFile file;
 
     private long length;
+    private volatile boolean damaged;
 
     SpillFile(Path path) {
         this.path = path;
@@ -60,11 +62,20 @@ final class SpillFile implements AutoCloseable {
             } finally {
                 idleReaders.add(reader);
             }
+            TileBlockHeader.read(bytes, 0);
         } catch (IOException failure) {
+            damaged = true;
             throw failed("read", failure);
+        } catch (CorruptBlockException failure) {
+            damaged = true;
+            throw failure;
         }
-        TileBlockHeader.read(bytes, 0);
         return ByteBuffer.wrap(bytes);
+    }
+
+    /** Whether a block could not be read back. */
+    boolean isDamaged() {
+        return damaged;
     }
 
     /** Closes its handles until it is used again, since an executor may keep thousands of cells. */

@@ -130,6 +130,11 @@ public final class TileBuffer implements AutoCloseable {
         }
     }
 
+    /** Whether the disk has lost or altered some of its tiles. */
+    public synchronized boolean isDamaged() {
+        return spillFile != null && spillFile.isDamaged();
+    }
+
     /** Gives back the memory of the unpacked tiles, and keeps the packed ones. */
     public synchronized void rest() {
         memory.release(sharedBytes);

@@ -43,6 +43,8 @@ public final class TileWriter {
     private int[] sortedRows = new int[0];
     private long[] sortedMasks = new long[0];
     private int routed;
+    private long splitRows;
+    private long largestSplitRows;
 
     public TileWriter(
             TileRouting routing, int blockRows, int segmentBytes, Supplier<Path> scratchFile, Segments segments) {
@@ -63,6 +65,7 @@ public final class TileWriter {
                 .map(group -> new RowRouter(group, split, scratchFile))
                 .toList();
         digest = 0;
+        splitRows = 0;
         try {
             chunks.forEachRemaining(chunk -> {
                 for (int index = 0; index < groups.size(); index++) {
@@ -81,7 +84,13 @@ public final class TileWriter {
         } finally {
             routers.forEach(RowRouter::close);
         }
+        largestSplitRows = Math.max(largestSplitRows, splitRows);
         return digest;
+    }
+
+    /** The most rows that one split has put into the tiles. */
+    public long largestSplitRows() {
+        return largestSplitRows;
     }
 
     public TileTotals finish() {
@@ -134,6 +143,7 @@ public final class TileWriter {
             weight += from.weight(sortedRows[i]) - 1;
         }
         totals.rows().values()[tile] += end - start;
+        splitRows += end - start;
         totals.weights().values()[tile] += weight;
         totals.bytes().values()[tile] += block.length;
         digest += WordHash.route(tile) * weight;

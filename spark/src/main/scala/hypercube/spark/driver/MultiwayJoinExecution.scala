@@ -124,7 +124,7 @@ private[spark] final class MultiwayJoinExecution(
       progress.enter("map")
       val pass = MapPass(plan.grid.routing, conf.blockRows, dryRun = ticket.isEmpty)
       val mapped = if (pass.dryRun) inputs.run(pass).get else write(pass, plan, planned.capacity)
-      val joinScheduler = room.place(plan, mapped.totals, planned.capacity, () => ticket.exists(_.hasRunConcurrently))
+      val joinScheduler = room.place(plan, mapped, planned.capacity, () => ticket.exists(_.hasRunConcurrently))
       val estimate = planned.estimates.of(plan, mapped.totals, joinScheduler.cellRows, joinScheduler.estimatedRows)
       progress.spreadOver(planned.capacity.machines)
       progress.estimated(estimate, Some(JoinLedger.of(joinScheduler)))

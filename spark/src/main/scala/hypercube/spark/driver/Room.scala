@@ -5,7 +5,7 @@ import scala.jdk.OptionConverters._
 
 import hypercube.core.plan.{ClusterCapacity, GridPlan}
 import hypercube.core.schedule.{JoinStageScheduler, SchedulingOptions}
-import hypercube.core.shuffle.TileTotals
+import hypercube.spark.executor.MapPassResult
 
 /** How much of the cluster a round may reckon with, and how finely its work is dealt out there. */
 private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
@@ -20,7 +20,7 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
   /** Little work gets few tasks and slices, since each has a price; much work gets enough to end evenly. */
   def place(
       plan: GridPlan,
-      totals: TileTotals,
+      mapped: MapPassResult,
       capacity: ClusterCapacity,
       hasRunConcurrently: () => Boolean): JoinStageScheduler = {
     val cells = plan.grid.cells.size
@@ -30,15 +30,16 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
     val slices =
       conf.slices.getOrElse(math.min(worthwhile, Room.SlicesPerPartition * math.max(partitionCount, cells)) / cells)
     val lingers = capacity.machines > 1 && worthwhile > 4 * slots
-    val hasLongFetches = totals.rows.values.sum > Room.AtOnceRows * capacity.machines ||
-      totals.bytes.values.sum > Room.AtOnceBytes * capacity.machines
+    val rows = mapped.totals.rows.values.sum
+    val mappersShare = math.max(1.0 / capacity.machines, mapped.largestSplitRows.toDouble / rows.max(1))
+    val hasLongFetches = mappersShare * rows > Room.AtOnceRows || mappersShare * mapped.bytes > Room.AtOnceBytes
     val options = new SchedulingOptions(
       math.max(1, slices),
       math.max(partitionCount, conf.slices.fold(1)(math.min(slots, _))),
       capacity.machines,
-      if (hasLongFetches) 1.0 / capacity.machines else 0
+      if (hasLongFetches) mappersShare else 0
     )
-    new JoinStageScheduler(plan, totals, options, new Room.Cluster(runtime, lingers, hasRunConcurrently))
+    new JoinStageScheduler(plan, mapped.totals, options, new Room.Cluster(runtime, lingers, hasRunConcurrently))
   }
 
   /**

@@ -20,6 +20,7 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
   private final class HeldGroup(val fetcher: TileFetcher) {
     var users = 0
     var keep = false
+    var isDoubted = false
   }
 
   private val memos = new ConcurrentHashMap[Int, java.util.Map[AnyRef, SoftReference[FilteredChunk]]]().asScala
@@ -81,12 +82,19 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
   /**
    * Leaves a fetch group after a failure. Its tiles stay, so that the failed attempt's slices can be redone without
    * fetching it again. A task that was killed does not stop to move it to disk, since its query has most likely ended.
+   *
+   * If the disk has lost some of the group's tiles, every group that is held here is given up, as if the executor had
+   * been lost. Finding the damaged ones one at a time would use up the task's attempts.
    */
   private[executor] def abandon(group: Int, wasKilled: Boolean): Unit = synchronized {
     val held = heldGroups(group)
     held.keep = true
     held.users -= 1
-    if (wasKilled && held.users == 0 && isWanted(held)) held.fetcher.buffer.rest() else releaseIfUnused(group)
+    if (!held.isDoubted && held.fetcher.buffer.isDamaged) {
+      heldGroups.values.foreach(_.isDoubted = true)
+      heldGroups.keys.toSeq.foreach(releaseIfUnused)
+    } else if (wasKilled && held.users == 0 && isWanted(held)) held.fetcher.buffer.rest()
+    else releaseIfUnused(group)
   }
 
   private[executor] def leave(group: Int): Unit = synchronized {
@@ -100,7 +108,7 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
     synchronized(heldGroups.keys.toSeq.foreach(releaseIfUnused))
   }
 
-  private def isWanted(held: HeldGroup): Boolean = held.keep && !dropped && !held.fetcher.isCorrupt
+  private def isWanted(held: HeldGroup): Boolean = held.keep && !dropped && !held.isDoubted && !held.fetcher.isCorrupt
 
   private def releaseIfUnused(group: Int): Unit = {
     val held = heldGroups(group)

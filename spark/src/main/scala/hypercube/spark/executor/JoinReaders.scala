@@ -12,8 +12,8 @@ import org.apache.spark.sql.hypercube.SpillableRows
  * The reads that one task of a program makes of one join's output. There may be several at once, as under `zip` and
  * `cartesian`.
  *
- * A partition can be read again only when its first reader has come to the end. So before a task opens another read, it
- * takes the rest of the one before into a buffer. It then waits neither for itself nor for a task that waits for it.
+ * Before a task opens another read, it takes the rest of the one before into a buffer, so that it has only one cell in
+ * memory. The reads may be on different threads, since `pipe` starts one for its input.
  */
 private final class JoinReaders {
   private final class Reader(val partition: Int, private var rows: Iterator[InternalRow])
@@ -27,12 +27,12 @@ private final class JoinReaders {
     }
 
     /** Buffers what is left, and returns it if that is the whole partition. */
-    def finish(): Option[SpillableRows] = Some(rest).filter(_ => !hasBegun)
+    def finish(): Option[SpillableRows] = synchronized(Some(rest).filter(_ => !hasBegun))
 
-    override def hasNext: Boolean = rows.hasNext
+    override def hasNext: Boolean = synchronized(rows.hasNext)
 
     /** The join reuses its row, which [[finish]] would overwrite while the caller still has it. */
-    override def next(): InternalRow = {
+    override def next(): InternalRow = synchronized {
       hasBegun = true
       rows.next().copy()
     }
@@ -41,7 +41,7 @@ private final class JoinReaders {
   private val counts = mutable.Map.empty[Int, Int].withDefaultValue(0)
   private var latest: Option[Reader] = None
 
-  private def open(partition: Int, join: Int => Iterator[InternalRow]): Iterator[InternalRow] = {
+  private def open(partition: Int, join: Int => Iterator[InternalRow]): Iterator[InternalRow] = synchronized {
     val same = for (reader <- latest; whole <- reader.finish() if reader.partition == partition) yield whole
     same.map(_.iterator).getOrElse {
       latest = Some(new Reader(partition, join(counts(partition))))

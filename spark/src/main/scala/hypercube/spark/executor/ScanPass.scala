@@ -61,7 +61,11 @@ final case class StatisticsPass(requests: Seq[StatisticsRequest]) extends ScanPa
  *
  * @param digests by split, a hash of its rows, to check that mapping it again gives the same
  */
-final case class MapPassResult(totals: TileTotals, digests: Map[Int, Long], outputs: Seq[MapOutput]) {
+final case class MapPassResult(
+    totals: TileTotals,
+    digests: Map[Int, Long],
+    outputs: Seq[MapOutput],
+    largestSplitRows: Long) {
   def bytes: Long = totals.bytes.values.sum
 
   def bytesByExecutor: Map[String, Long] = outputs.groupMapReduce(_.server.executor)(_.bytes)(_ + _)
@@ -103,9 +107,13 @@ final case class MapPass(routing: TileRouting, blockRows: Int, dryRun: Boolean) 
         round.server,
         segments.result(),
         totals.bytes.values.sum)
-    MapPassResult(totals, digests, Seq(output))
+    MapPassResult(totals, digests, Seq(output), writer.largestSplitRows)
   }
 
   override def merge(left: MapPassResult, right: MapPassResult): MapPassResult =
-    MapPassResult(left.totals.add(right.totals), left.digests ++ right.digests, left.outputs ++ right.outputs)
+    MapPassResult(
+      left.totals.add(right.totals),
+      left.digests ++ right.digests,
+      left.outputs ++ right.outputs,
+      left.largestSplitRows.max(right.largestSplitRows))
 }
