@@ -8,7 +8,7 @@ import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{BatchPlan, QueryEstimate, QueryReport}
 import hypercube.spark.batch.{BatchExplainer, QueryReducer}
-import hypercube.spark.driver.{DriverRuntime, HypercubeSettings, RowLimit}
+import hypercube.spark.driver.{DriverRuntime, HypercubeSettings, MeasuredSizes, RowLimit}
 import hypercube.spark.scope.{QueryScopes, ScopeHandle}
 import org.apache.spark.SparkContext
 import org.apache.spark.sql.{classic, Dataset, SparkSession}
@@ -31,7 +31,11 @@ object Hypercube {
   def expect(query: Dataset[_], hasPriority: Boolean): Unit = {
     val session = query.queryExecution.sparkSession
     if (HypercubeSettings.tuning(session.sessionState.conf).reduce) {
-      session.withActive(QueryReducer.expect(session, query.queryExecution.optimizedPlan, hasPriority))
+      // This runs no job. So the plan rests on guesses, and the query must not keep it.
+      session.withActive(MeasuredSizes.guessing {
+        val guessed = session.sessionState.optimizer.execute(query.queryExecution.withCachedData.clone())
+        QueryReducer.expect(session, guessed, hasPriority)
+      })
     }
   }
 

@@ -130,6 +130,12 @@ private object PreparedJoins {
       case error @ InputEvaluationException() =>
         listener.forget(progress)
         val leaveToSpark = fallback.after(error)
+        // Over survivors Spark may shuffle or broadcast other rows, and so compute the failing column for them all.
+        if (QueryReducer.mayReduce(session, conf, cube.written)) {
+          QueryStatsRegistry.current(session).filter(_.mayReduce).foreach {
+            _.giveUpReducing("an input raised an error, so its join is left to Spark")
+          }
+        }
         () => cube.fallback(session, leaveToSpark).executedPlan.execute()
     }
   }

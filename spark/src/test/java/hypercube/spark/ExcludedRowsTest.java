@@ -1,10 +1,13 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import hypercube.spark.fuzz.Snapshots;
+import java.time.Duration;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.ThreadUtils;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -103,6 +106,52 @@ class ExcludedRowsTest {
             })
     void whatIsStoredOnceLeavesItsErrorsToItsReaders(String sql) {
         assertAnswered(sql, () -> Outcome.of(spark, sql));
+    }
+
+    /** Spark joins the two small tables first, and computes the column only for the rows that are left. */
+    @Test
+    void aCopiedInputComputesNoColumnOfARowThatAnEarlierJoinDrops() {
+        spark.conf().set("spark.hypercube.stayRows", 1000);
+        var sql = """
+            SELECT count(*), sum(number) FROM (SELECT id, CAST(code AS BIGINT) AS number FROM accounts) p
+            JOIN range(1, 400, 10) known ON known.id = p.id JOIN range(5000) large ON large.id = p.id""";
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", 1000);
+        assertAnswered(sql, () -> Outcome.of(spark, sql));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"if(min(amount) = 0, raise_error('none'), 1)", "size(map(0, 0, min(amount), 0))"})
+    void anErrorOfAnyKindInAGroupThatAJoinDropsIsLeftToSpark(String value) {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", 100);
+        var sql = """
+            SELECT count(*), max(checked) FROM (SELECT src, %s AS checked FROM t GROUP BY src) g
+            JOIN range(1, 50, 10) known ON known.id = g.src JOIN t ON t.dst = g.src""".formatted(value);
+        assertAnswered(sql, () -> Outcome.of(spark, sql));
+    }
+
+    @Test
+    void aJoinThatIsLeftToSparkAfterAnErrorIsNotReduced() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10MB");
+        var sql = """
+            SELECT z.src, sum(z.n) FROM (
+              SELECT src, ratio + (SELECT count(*) FROM t u JOIN accounts a ON a.id = u.dst WHERE u.src = g.src) AS n
+              FROM (SELECT src, 100 DIV min(amount) AS ratio FROM t GROUP BY src) g) z
+            JOIN range(1, 50, 10) known ON known.id = z.src GROUP BY z.src""";
+        assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
+    }
+
+    /** A failed job stops the parts of its query a moment later, so the join is kept waiting for longer than that. */
+    @Test
+    void anErrorInMeasuringAnInputDoesNotStopTheQuery() {
+        spark.conf().set("spark.hypercube.stayRows", 1000);
+        var sql = """
+            SELECT count(*), max(text) FROM (SELECT id, string(100 DIV (id - 99)) AS text FROM range(0, 100, 1, 1) LIMIT 5) p
+            JOIN range(5000) large ON large.id % 400 = p.id""";
+        var expected = Outcome.pairwise(spark, sql);
+        try (var scope = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> ThreadUtils.sleepQuietly(Duration.ofMillis(500)))) {
+            assertEquals(expected, assertDoesNotThrow(() -> Answer.of(spark.sql(sql))));
+        }
     }
 
     private void assertAnswered(String sql, Supplier<Outcome> run) {

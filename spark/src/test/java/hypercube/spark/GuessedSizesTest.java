@@ -14,7 +14,9 @@ import hypercube.spark.fuzz.Snapshots;
 import java.nio.file.Path;
 import java.util.function.LongPredicate;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +30,24 @@ class GuessedSizesTest {
     void onlyAnInputThatIsSmallInBytesIsCopied() {
         assertTrue(isCopied(10));
         assertFalse(isCopied(10_000), "A gigabyte of text is copied");
+    }
+
+    /** A gateway announces a query before it admits it, so nothing would limit or cancel such a job. */
+    @Test
+    void announcingAQueryReadsNoRow() {
+        var read = spark.sparkContext().longAccumulator();
+        UDF1<Long, String> notes = id -> {
+            read.add(1);
+            return "x".repeat(10_000);
+        };
+        spark.udf().register("notes", notes, DataTypes.StringType);
+        var query = spark.sql("""
+            SELECT max(a.notes || t.id) FROM range(2000000) t
+            JOIN (SELECT id, notes(id) AS notes FROM range(100000)) a ON a.id = t.id DIV 20""");
+
+        Hypercube.expect(query);
+        assertEquals(0, read.sum());
+        assertFalse(query.queryExecution().optimizedPlan().toString().contains("BroadcastJoins"));
     }
 
     /** The filter keeps 4 MB, which the table's average row makes 100 kB. */

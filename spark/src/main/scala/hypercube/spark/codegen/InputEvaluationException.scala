@@ -12,11 +12,13 @@ import org.apache.spark.SparkThrowable
 final class InputEvaluationException(error: Exception) extends RuntimeException(error.toString)
 
 object InputEvaluationException {
-  private val DataExceptionClass = "22"
 
-  /** Matches a failure that this has caused, or a data exception in what Spark computes of an input. */
+  /** The classes of SQLSTATE for bad data, for a map's repeated key, and for `raise_error`. */
+  private val ClassesOfErrorsInRows = Seq("22", "23", "P0")
+
+  /** Matches a failure that this has caused, or an error on a row in what Spark computes of an input. */
   def unapply(failure: Throwable): Boolean = ExceptionUtils.getThrowables(failure).exists {
-    case spark: SparkThrowable => String.valueOf(spark.getSqlState).startsWith(DataExceptionClass)
+    case spark: SparkThrowable => ClassesOfErrorsInRows.exists(String.valueOf(spark.getSqlState).startsWith)
     case other => other.isInstanceOf[InputEvaluationException]
   }
 

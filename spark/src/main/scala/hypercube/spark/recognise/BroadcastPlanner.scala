@@ -13,7 +13,7 @@ import org.apache.spark.sql.catalyst.util.{UnsafeRowUtils, toPrettySQL}
  * @param leastRows a smaller input is not worth leaving in place
  * @param copies how often each row of the other inputs would move
  * @param mostGuessedBytes a table that does not know its rows is copied only up to this size
- * @param measure gives the size of a plain plan's columns at these places
+ * @param measure gives the size of a plain plan's columns at these places, or None if a row raises an error
  */
 private[spark] final class BroadcastPlanner(
     leastRows: Long,
@@ -51,8 +51,18 @@ private[spark] final class BroadcastPlanner(
     others = joins.inputs.filter(_ ne streamed)
     copied = others.flatMap(input => mostRows(input).map(Copied(input, _))) if copied.size == others.size
     if copied.forall(_.rows <= MostRows) && copied.map(_.rows).sum * LeastRatio.max(2L * copies) <= streamedRows
-    steps <- order(Seq(streamed), copied, joins.conditions) if areSmall(others)
+    steps <- order(Seq(streamed), copied, joins.conditions) if !mayFailEarly(steps, joins) && areSmall(others)
   } yield Choice(streamed, streamedRows, steps)
+
+  /**
+   * A copied input's columns are computed for all its rows. In their written order the joins may remove some of those
+   * first, and only a grid can leave the joins to Spark after an error.
+   */
+  private def mayFailEarly(steps: Seq[Step], joins: FlattenedJoins): Boolean =
+    steps.flatMap(_.conditions) != joins.conditions && steps.map(_.input).exists { input =>
+      def wasComputed = Repeatability.isPlain(input) && measure(input, input.output.indices).isDefined
+      DeferredColumns.of(input).deferred.nonEmpty && !wasComputed
+    }
 
   /** The driver holds them all at once, each in several forms. */
   private def areSmall(inputs: Seq[LogicalPlan]): Boolean = {
