@@ -69,7 +69,7 @@ itself gathers the sorted partitions in any order. `KeepOrderUnderLimit` makes s
 
 Spark optimises a LATERAL by itself and then makes a join of it. The block inside became an input of the block outside, and, being a
 leaf, passed for a plain table, which `explain` may scan. Such a block is now opened again and joins the one around it, which also
-saves a round. One that has already been merged with its aggregate is named under `left_out`.
+saves a round. One that has already been merged with its aggregate is bounded, like any computed input.
 
 ## "The order of inner joins never matters"
 

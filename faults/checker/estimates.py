@@ -1,8 +1,8 @@
 """The promises about rows shuffled and their estimate.
 
 A query has one block of inner joins or several. Each block has an estimate of its own, which must be told before that
-block's rows move, and which binds that block. The query's estimate is their sum, and binds the query. Until it has
-all its blocks, it must say that it has not.
+block's rows move, and which binds that block. The query has one figure, which is told before any of its rows move
+and never changes. It is the sum of its blocks' estimates, or else says that it is a bound.
 """
 
 import collections
@@ -18,7 +18,7 @@ MOVING = ("shuffling", "joining")
 
 # The lines of the command line's standard error that matter here.
 BLOCK_LINE = re.compile(r"Estimate: (\d[\d,]*) rows shuffled\b")
-TOTAL_LINE = re.compile(r"Estimate in all: (\d[\d,]*) rows shuffled\b")
+TOTAL_LINE = re.compile(r"Estimate in all: (?:at most )?(\d[\d,]*) rows shuffled\b")
 MOVING_LINE = re.compile(rf" *\d+% (?:{'|'.join(MOVING)})\b")
 FAILOVER_LINE = re.compile(r"Lost the gateway\b")
 
@@ -28,11 +28,12 @@ class Printout:
     """What the command line printed about one attempt at a query. Each gateway that it tries is another attempt.
 
     `blocks` has each block's estimate with the time at which it was printed. `total` is the figure that binds: the one
-    block's estimate, or else a total that was printed after the last block's.
+    block's estimate, or else a total that was printed once, before any block's.
     """
 
     blocks: list = dataclasses.field(default_factory=list)
     total: int = None
+    began_with_a_total: bool = False
     moved_unannounced: bool = False
 
 
@@ -44,9 +45,12 @@ def printouts(query):
             attempts.append(Printout())
         elif found := BLOCK_LINE.match(line):
             attempt.blocks.append((figure(found), printed_at))
-            attempt.total = figure(found) if len(attempt.blocks) == 1 else None
+            if not attempt.began_with_a_total:
+                attempt.total = figure(found) if len(attempt.blocks) == 1 else None
         elif found := TOTAL_LINE.match(line):
-            attempt.total = figure(found)
+            is_first = not attempt.blocks and not attempt.began_with_a_total
+            attempt.total = figure(found) if is_first else None
+            attempt.began_with_a_total |= is_first
         elif MOVING_LINE.match(line) and not attempt.blocks:
             attempt.moved_unannounced = True
     return attempts
@@ -151,8 +155,8 @@ def the_estimate_that_is_told_is_the_one_that_binds(case):
         elif not case.history.faults_between(query.began, query.ended):
             for told in (told for _, told in query.reply.get("seen", []) if told):
                 so_far = collections.Counter(told["blocks"])
-                holds = so_far == blocks if told["whole"] else so_far and so_far < blocks
-                if not holds or told["rows"] != sum(told["blocks"]):
+                holds = so_far <= blocks if report["is_bound"] else so_far == blocks
+                if not holds or not told["whole"] or told["rows"] != report["estimated_rows"]:
                     yield f"{query} announced {told}, {reported}"
 
 
@@ -173,7 +177,8 @@ def each_block_is_one_counted_round(case):
         left_to_spark = tuple(sorted(join.partition(" JOIN")[0] for join in report["fallbacks"]))
         if (found := workload.Outline(len(estimates), report["shuffle_rounds"], left_to_spark)) != expected:
             yield f"{answer.label} ran as {found}, not as {expected}: {report['fallbacks']}"
-        if report["left_out"] or sum(estimates) != report["estimated_rows"]:
+        beyond = report["estimated_rows"] - sum(estimates)
+        if report["left_out"] or beyond < 0 or beyond and not report["is_bound"]:
             yield f"{answer.label} estimated {report['estimated_rows']} for {estimates}, without {report['left_out']}"
         if len(shuffled) != len(estimates) or not all(shuffled) or sum(shuffled) != report["shuffled_rows"]:
             yield f"{answer.label} counted {report['shuffled_rows']} rows, and {shuffled} for the blocks {estimates}"

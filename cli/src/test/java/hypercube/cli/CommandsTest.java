@@ -93,7 +93,7 @@ class CommandsTest {
     }
 
     @Test
-    void eachBlocksEstimateIsPrintedOnceAndTheTotalLast() throws Exception {
+    void eachBlocksEstimateIsPrintedOnceAfterTheQuerys() throws Exception {
         var query = terminal.run("query", """
                 SELECT count(*) FROM (SELECT src FROM (%s) GROUP BY src) ring
                 JOIN edges onward ON onward.src = ring.src
@@ -102,11 +102,11 @@ class CommandsTest {
         var printed = query.err()
                 .lines()
                 .filter(line -> line.startsWith("Estimate"))
-                .map(line -> line.replaceFirst(".*?(\\d+) rows.*", "$1"))
+                .map(line -> line.replace(",", "").replaceFirst(".*?(\\d+) rows.*", "$1"))
                 .toList();
         var reported = new ArrayList<>(report.get("blocks").findValuesAsText("estimated_rows"));
         assertEquals(2, reported.size());
-        reported.add(report.get("estimated_rows").asText());
+        reported.add(0, report.get("estimated_rows").asText());
         assertEquals(reported, printed, query.err());
     }
 

@@ -2,7 +2,7 @@ package hypercube.spark
 
 import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, RowLimit}
 import org.apache.spark.rdd.RDD
-import org.apache.spark.sql.SparkSession
+import org.apache.spark.sql.{SparkSession, classic}
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -14,7 +14,9 @@ import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan, UnaryExecNode}
  * in a query that has one, the tasks charge those rows before they send them. A block charges its own broadcasts.
  */
 private final class ChargeBroadcasts(session: SparkSession) extends ColumnarRule {
-  override def postColumnarTransitions: Rule[SparkPlan] = (plan: SparkPlan) =>
+  override def postColumnarTransitions: Rule[SparkPlan] = (plan: SparkPlan) => {
+    // This is a stage of an adaptive plan, which is about to gather its rows.
+    if (plan.isInstanceOf[BroadcastExchangeExec]) FirstEstimates.await(session.asInstanceOf[classic.SparkSession])
     QueryStatsRegistry.current(session).map(_.listener.limit).filter(_.isSet).fold(plan) { limit =>
       plan.transformUp {
         case broadcast @ BroadcastExchangeExec(_, rows)
@@ -22,6 +24,7 @@ private final class ChargeBroadcasts(session: SparkSession) extends ColumnarRule
           broadcast.withNewChildren(Seq(ChargedExec(rows)(limit)))
       }
     }
+  }
 }
 
 /** Gives a broadcast its rows as they are. */

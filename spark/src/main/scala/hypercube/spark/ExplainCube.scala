@@ -2,6 +2,7 @@ package hypercube.spark
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{JoinEstimate, QueryEstimate, ScanEstimate}
 import hypercube.spark.batch.{QueryReducer, ReducedJoin, SingleCellBlock}
@@ -13,13 +14,13 @@ import hypercube.spark.driver.{
   JoinProgress,
   MultiwayJoinExecution
 }
+import hypercube.spark.estimate.ShuffleBound
 import hypercube.spark.recognise._
 import hypercube.spark.recognise.scans.OpenedPlan
 import hypercube.spark.rules.RecogniseMultiJoins
 import hypercube.spark.scope.QueryScopes
 import org.apache.spark.sql.catalyst.expressions.Attribute
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan, UnionLoop}
-import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.command.{ExecutedCommandExec, ExplainCommand, LeafRunnableCommand}
 import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 import org.apache.spark.sql.hypercube.PlanInternals
@@ -36,7 +37,7 @@ private final case class ExplainCube(explain: ExplainCommand) extends LeafRunnab
     Option
       .when(planned)(ExplainCube.estimate(engine, engine.sessionState.executePlan(explain.logicalPlan).optimizedPlan))
       .filter(estimate =>
-        !(estimate.blocks.isEmpty && estimate.fallbacks.isEmpty && estimate.leftOut.isEmpty) || !estimate.scans.isEmpty)
+        !(estimate.blocks.isEmpty && estimate.fallbacks.isEmpty && !estimate.isBound) || !estimate.scans.isEmpty)
       .fold(spark)(estimate => Seq(Row(s"== Hypercube ==\n${estimate.text}\n${spark.head.getString(0)}")))
   }
 }
@@ -49,7 +50,7 @@ private object ExplainCube extends SparkStrategy {
 
   /**
    * Reduces the query if a layout is there, since that moves no row, unless a part of it would have to be computed first.
-   * It then estimates the blocks whose inputs can be read where they lie, and names the others.
+   * It then estimates the blocks whose inputs can be read where they lie, and bounds the rest as the query would.
    */
   def estimate(session: classic.SparkSession, optimised: LogicalPlan): QueryEstimate = session.withActive {
     val conf = HypercubeSettings.tuning(session.sessionState.conf)
@@ -75,40 +76,44 @@ private object ExplainCube extends SparkStrategy {
       }
     }
     val blocks = Seq.newBuilder[JoinEstimate]
-    val fallbacks, leftOut = Seq.newBuilder[String]
+    val fallbacks = Seq.newBuilder[String]
+    val outcomes = mutable.Map.empty[AnyRef, Either[LogicalPlan, JoinEstimate]]
+    def estimated(block: AnyRef, estimate: JoinEstimate): Unit = {
+      blocks += estimate
+      outcomes(block) = Right(estimate)
+    }
     val visited = mutable.Set.empty[SharedSubplan]
     def visitApart(part: LogicalPlan): Unit = visit(PlanInternals.resume(session, part).optimizedPlan)
     def visit(plan: LogicalPlan): Unit = plan match {
       case cube @ CubeJoin(_, block, _) =>
         val computed = block.sources.map(_.plan).filterNot(Repeatability.isPlain)
         computed.foreach(visitApart)
-        if (computed.nonEmpty && !block.isInstanceOf[SingleCellBlock]) {
-          leftOut += s"the join of $block, since an input shuffles or is not deterministic, and must be computed first"
-        } else {
-          try blocks += dryRun(block)
+        if (computed.isEmpty || block.isInstanceOf[SingleCellBlock]) {
+          try estimated(block, dryRun(block))
           catch {
             case InputEvaluationException() =>
-              visit(cube.fallback(session, FallbackPolicy.leavingLastJoin).optimizedPlan)
+              val fallback = cube.fallback(session, FallbackPolicy.leavingLastJoin).optimizedPlan
+              outcomes(block) = Left(fallback)
+              visit(fallback)
           }
         }
       case joins: BroadcastJoins =>
         visit(joins.child)
-        blocks += new BroadcastExecution(session, joins.block).estimate
+        estimated(joins.block, new BroadcastExecution(session, joins.block).estimate)
       case join: Join if BroadcastInput.isCopiedBy(join) => (plan.children ++ plan.subqueries).foreach(visit)
       case Materialized(_, shared) => if (visited.add(shared)) visit(shared.optimised)
-      case InMemoryRelation(_, cache, _) if !cache.isCachedColumnBuffersLoaded && hasJoin(cache.logicalPlan) =>
-        leftOut += "the joins of a cached table that has yet to be filled"
-      case loop: UnionLoop if hasJoin(loop.recursion) =>
-        visit(loop.anchor)
-        leftOut += "the joins of a recursion, since they run once for each of its steps"
+      case loop: UnionLoop => visit(loop.anchor)
       case _ =>
         for (join <- Some(plan).collect { case join: Join => join }) fallbacks += RecogniseMultiJoins.whyNot(join)
         (plan.children ++ plan.subqueries).foreach(visit)
     }
     visit(optimised)
-    new QueryEstimate(blocks.result().asJava, fallbacks.result().distinct.asJava, leftOut.result().asJava, scans.asJava)
+    val first =
+      PreparedJoins.preparable(optimised).flatMap(joins => outcomes.get(joins.block).map(joins.block -> _)).toMap
+    val rest = QueryScopes.of(session.sparkContext).inQuery { scope =>
+      new ShuffleBound(session, first.transform((_, outcome) => outcome.left.toOption)).of(optimised, scope)
+    }
+    val bound = rest.map(rows => QueryEstimate.capped(rows + first.values.flatMap(_.toOption).map(_.rows).sum))
+    new QueryEstimate(blocks.result().asJava, fallbacks.result().distinct.asJava, scans.asJava, bound.toJavaPrimitive)
   }
-
-  private def hasJoin(plan: LogicalPlan): Boolean =
-    plan.collectWithSubqueries { case _: Join | _: CubeJoin | _: Materialized => () }.nonEmpty
 }

@@ -64,8 +64,8 @@ object Hypercube {
   }
 
   /**
-   * Follows whatever this thread runs until the watch is closed. `onEstimate` hears the estimate so far each time that
-   * a block has been planned, before the block's rows move; if it throws, the query fails with that exception.
+   * Follows whatever this thread runs until the watch is closed. `onEstimate` hears a query's estimate before any
+   * of its rows move, and again with each block that is planned later; if it throws, the query fails with that exception.
    */
   def watch(session: SparkSession, onEstimate: Consumer[QueryEstimate]): QueryStats =
     QueryStatsRegistry.watch(session, onEstimate, RowLimit.none)

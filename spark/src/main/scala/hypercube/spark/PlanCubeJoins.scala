@@ -12,10 +12,8 @@ import org.apache.spark.sql.execution.{SparkPlan, SparkStrategy}
 private final class PlanCubeJoins(session: SparkSession) extends SparkStrategy {
   override def apply(plan: LogicalPlan): Seq[SparkPlan] = plan match {
     case cube: CubeJoin =>
-      stats.foreach(_.planned(cube.block))
       Seq(CubeJoinExec(cube.output, cube.block, cube.totals, cube.block.isInstanceOf[SingleCellBlock])(cube))
     case joins @ BroadcastJoins(child) =>
-      stats.foreach(_.planned(joins.block))
       Seq(BroadcastJoinsExec(planLater(child))(joins.block))
     case input @ BroadcastInput(child) => Seq(BroadcastInputExec(planLater(child))(input.block, input.index))
     case join: Join if BroadcastInput.isCopiedBy(join) => Nil

@@ -48,8 +48,9 @@ private final class PlanReducedQueries(session: SparkSession) extends SparkStrat
             None
           } else if (mayReduce(query)) {
             PreparedJoins.withhold(query)
-            val reduced = stats.withBlocksToCome(reduce(query, conf, stats))
+            val reduced = reduce(query, conf, stats)
             PreparedJoins.replace(query, reduced.fold(query)(_.plan))
+            stats.reduced(query, reduced.fold(query)(_.plan))
             reduced.map(ReducedQuery(query.output)(_, query))
           } else None
         }

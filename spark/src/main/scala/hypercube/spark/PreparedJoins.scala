@@ -4,7 +4,7 @@ import java.util.concurrent.locks.ReentrantLock
 
 import scala.collection.mutable
 
-import hypercube.spark.batch.{QueryReducer, ReducedJoin}
+import hypercube.spark.batch.{QueryReducer, ReducedJoin, SingleCellBlock}
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.driver.{BroadcastExecution, HypercubeSettings, JoinProgress, MultiwayJoinExecution}
 import hypercube.spark.recognise.{BroadcastBlock, BroadcastJoins, CubeJoin, JoinBlock, MultiJoin, Repeatability}
@@ -23,34 +23,45 @@ import org.apache.spark.sql.execution.{QueryExecution, SQLExecution}
  */
 private final class PreparedJoins(plan: LogicalPlan) {
   private val preparing = new ReentrantLock
-  private val prepared = mutable.Map.empty[MultiJoin, () => RDD[InternalRow]]
+  private val prepared = mutable.Map.empty[MultiJoin, PreparedJoins.Prepared]
 
-  /** A recursion plans its blocks anew for each step. */
-  private var unprepared = PreparedJoins
-    .blocksOf(plan.transformDown { case loop: UnionLoop => loop.anchor })
-    .flatMap(PreparedJoins.asPlanned)
-    .filter {
-      case cube: CubeJoin => cube.block.sources.map(_.plan).forall(Repeatability.isPlain)
-      case _ => true
-    }
-    .distinctBy(_.block)
+  private var unprepared = PreparedJoins.preparable(plan, PreparedJoins.asPlanned)
 
-  private def prepareAll[T](session: SparkSession, scope: QueryScope)(take: => T): T = {
-    preparing.lockInterruptibly()
-    try {
-      while (unprepared.nonEmpty) {
-        unprepared.head match {
-          case cube: CubeJoin => prepared(cube.block) = PreparedJoins.prepare(session, scope, cube)
-          case joins: BroadcastJoins => PreparedJoins.announce(session, joins.block)
-        }
-        unprepared = unprepared.tail
+  /** Gives the blocks that this call has prepared, each with the plan that will run instead, if one will. */
+  private def prepareAll(session: SparkSession, scope: QueryScope): Map[AnyRef, Option[LogicalPlan]] = locked {
+    val estimated = Map.newBuilder[AnyRef, Option[LogicalPlan]]
+    while (unprepared.nonEmpty) {
+      unprepared.head match {
+        case cube: CubeJoin =>
+          prepared(cube.block) = PreparedJoins.prepare(session, scope, cube)
+          estimated += cube.block -> prepared(cube.block).left.toOption.map(_.optimizedPlan)
+        case joins: BroadcastJoins =>
+          PreparedJoins.announce(session, joins.block)
+          estimated += joins.block -> None
       }
-      take
-    } finally preparing.unlock()
+      unprepared = unprepared.tail
+    }
+    estimated.result()
+  }
+
+  private def take(session: SparkSession, scope: QueryScope, block: MultiJoin): Option[PreparedJoins.Prepared] =
+    locked {
+      prepareAll(session, scope)
+      prepared.remove(block)
+    }
+
+  private def locked[T](work: => T): T = {
+    preparing.lockInterruptibly()
+    try work
+    finally preparing.unlock()
   }
 }
 
 private object PreparedJoins {
+
+  /** The way to a block's rows, or Spark's joins if it has met an error in its inputs. */
+  private type Prepared = Either[QueryExecution, () => RDD[InternalRow]]
+
   private val byQuery = mutable.WeakHashMap.empty[QueryExecution, PreparedJoins]
   private val latestRuns = mutable.WeakHashMap.empty[BroadcastBlock, BroadcastExecution]
 
@@ -68,12 +79,31 @@ private object PreparedJoins {
   def withhold(written: LogicalPlan): Unit = synchronized(
     blocksOf(written).foreach(cube => replacements(cube.block) = Nil))
 
+  /**
+   * The blocks that can have their estimates before any row moves. A single cell's needs only its survivors' counts. A
+   * recursion plans its blocks anew for each step.
+   */
+  def preparable(plan: LogicalPlan, replaced: JoinBlock => Seq[JoinBlock] = Seq(_)): Seq[JoinBlock] = {
+    def within(joins: JoinBlock): Seq[JoinBlock] = joins match {
+      case CubeJoin(_, cell: SingleCellBlock, _) => cell.sources.flatMap(source => preparable(source.plan)) :+ joins
+      case cube: CubeJoin if !cube.block.sources.map(_.plan).forall(Repeatability.isPlain) => Nil
+      case _ => Seq(joins)
+    }
+    blocksOf(plan.transformDown { case loop: UnionLoop => loop.anchor })
+      .flatMap(replaced)
+      .flatMap(within)
+      .distinctBy(_.block)
+  }
+
+  def prepareAll(session: SparkSession, scope: QueryScope, query: QueryExecution): Map[AnyRef, Option[LogicalPlan]] =
+    of(query).prepareAll(session, scope)
+
   /** The block's rows, for the query that this thread works for. */
   def output(session: SparkSession, cube: CubeJoin): RDD[InternalRow] =
     QueryScopes.of(session.sparkContext).inQuery { scope =>
-      val prepared =
-        ofThisQuery(session).flatMap(all => all.prepareAll(session, scope)(all.prepared.remove(cube.block)))
-      prepared.getOrElse(prepare(session, scope, cube))()
+      FirstEstimates.await(session)
+      val prepared = ofThisQuery(session).flatMap(_.take(session, scope, cube.block))
+      prepared.getOrElse(prepare(session, scope, cube)).fold(_.executedPlan.execute(), _())
     }
 
   /**
@@ -81,14 +111,17 @@ private object PreparedJoins {
    * begins another run.
    */
   def broadcast(session: SparkSession, block: BroadcastBlock, input: Option[Int]): BroadcastExecution = {
-    for (all <- ofThisQuery(session)) QueryScopes.of(session.sparkContext).inQuery(all.prepareAll(session, _)(()))
-    block.synchronized {
+    FirstEstimates.await(session)
+    for (all <- ofThisQuery(session)) QueryScopes.of(session.sparkContext).inQuery(all.prepareAll(session, _))
+    val current = block.synchronized {
       synchronized(latestRuns.get(block)).filter(run => input.forall(run.claim)).getOrElse {
         val run = announce(session, block)
         input.foreach(run.claim)
         run
       }
     }
+    current.begin()
+    current
   }
 
   private def announce(session: SparkSession, block: BroadcastBlock): BroadcastExecution = {
@@ -108,16 +141,20 @@ private object PreparedJoins {
   private def ofThisQuery(session: SparkSession): Option[PreparedJoins] = for {
     id <- Option(session.sparkContext.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
     query <- Option(SQLExecution.getQueryExecution(id.toLong))
-    plan = query.optimizedPlan
-  } yield synchronized(byQuery.getOrElseUpdate(query, new PreparedJoins(plan)))
+  } yield of(query)
 
-  private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin): () => RDD[InternalRow] = {
+  private def of(query: QueryExecution): PreparedJoins = {
+    val plan = query.optimizedPlan
+    synchronized(byQuery.getOrElseUpdate(query, new PreparedJoins(plan)))
+  }
+
+  private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin): Prepared = {
     val conf = HypercubeSettings.tuning(session.sessionState.conf).copy(isInBatch = QueryReducer.isInBatch(session))
     val listener = QueryStatsRegistry.listener(session)
     val progress = new JoinProgress(cube.block.round)
     val fallback = new InputErrorFallback(scope)
     try {
-      QueryScopes.of(session.sparkContext).attempt(scope) { part =>
+      Right(QueryScopes.of(session.sparkContext).attempt(scope) { part =>
         fallback.cover(part)
         cube.block match {
           case reduced: ReducedJoin => reduced.prepare(session, part, conf, progress, cube.totals, listener)
@@ -125,7 +162,7 @@ private object PreparedJoins {
             new MultiwayJoinExecution(session, part, block, conf, progress, limit = listener.limit)
               .prepare(cube.totals, listener)
         }
-      }
+      })
     } catch {
       case error @ InputEvaluationException() =>
         listener.forget(progress)
@@ -136,7 +173,7 @@ private object PreparedJoins {
             _.giveUpReducing("an input raised an error, so its join is left to Spark")
           }
         }
-        () => cube.fallback(session, leaveToSpark).executedPlan.execute()
+        Left(cube.fallback(session, leaveToSpark))
     }
   }
 }

@@ -5,21 +5,25 @@ import java.util.function.Consumer
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
+import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{QueryEstimate, QueryReport, ReductionReport, ScanEstimate}
 import hypercube.spark.driver.{JoinProgress, QueryListener, ReductionProgress, RowLimit}
+import hypercube.spark.estimate.{QueryLedger, StatementLedger}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.classic.SparkSession
 
 /** One query's progress and report. Any thread may read it, also after a failure and after closing. */
 final class QueryStats private[spark] (
     onEstimate: Consumer[QueryEstimate],
     onClose: () => Unit,
     rowLimit: RowLimit = RowLimit.none,
+    private[spark] val ledger: Option[QueryLedger] = None,
     isAside: Boolean = false)
     extends AutoCloseable {
   private var rounds = Vector.empty[JoinProgress]
   private var reductions = Vector.empty[ReductionProgress]
-  private val knownBlocks = mutable.WeakHashMap.empty[AnyRef, Unit]
-  private var plannedBlocks = 0
+  private val reducedPlans = mutable.Map.empty[LogicalPlan, LogicalPlan]
   private var fallbacks = Vector.empty[String]
   private val exchangeRows = mutable.Map.empty[Int, Long]
   private val chargedShuffles = mutable.Set.empty[Int]
@@ -29,7 +33,6 @@ final class QueryStats private[spark] (
   private val exchangeBytes = mutable.Map.empty[Int, Long]
   @volatile private var isReducing = !isAside
   private var furthest = 0.0
-  private val unplanned = new AtomicInteger
   private val waits = new AtomicInteger
 
   def report(): QueryReport = {
@@ -69,7 +72,10 @@ final class QueryStats private[spark] (
     }
   }
 
-  override def close(): Unit = onClose()
+  override def close(): Unit = {
+    synchronized(reducedPlans.clear())
+    onClose()
+  }
 
   private[spark] object listener extends QueryListener {
     override private[spark] def limit: RowLimit = rowLimit
@@ -77,14 +83,14 @@ final class QueryStats private[spark] (
     override def follow(round: JoinProgress): Unit = QueryStats.this.synchronized {
       reductions.foreach(_.handOver(round))
       rounds :+= round
+      statement.foreach(_.follow(round))
     }
 
     override def follow(reduction: ReductionProgress): Unit = QueryStats.this.synchronized(reductions :+= reduction)
 
-    override def announce(): Unit = {
-      limit.charge(QueryStats.this.synchronized(rounds).map(_.takeCharge()).sum)
-      onEstimate.accept(estimateSoFar)
-    }
+    override def awaitEstimate(session: SparkSession): Unit = FirstEstimates.await(session)
+
+    override def announce(): Unit = if (!statement.exists(_.isEstimating)) tell()
 
     override def forget(round: JoinProgress): Unit = QueryStats.this.synchronized { rounds = rounds.diff(Seq(round)) }
 
@@ -102,12 +108,20 @@ final class QueryStats private[spark] (
     }
   }
 
-  /** While `work` runs, each estimate says that the query has other blocks, although they have not been planned. */
-  private[spark] def withBlocksToCome[T](work: => T): T = {
-    unplanned.incrementAndGet()
-    try work
-    finally unplanned.decrementAndGet()
+  /** The one that this thread works for. */
+  private[spark] def statement: Option[StatementLedger] = ledger.flatMap(_.current)
+
+  private[spark] def tell(): Unit = {
+    statement.foreach(_.enforce())
+    rowLimit.charge(synchronized(rounds).map(_.takeCharge()).sum)
+    onEstimate.accept(estimate)
   }
+
+  /** Notes what will run for a plan whose reduction is over, which may be the plan itself. */
+  private[spark] def reduced(written: LogicalPlan, decided: LogicalPlan): Unit =
+    if (ledger.isDefined) synchronized(reducedPlans(written) = decided)
+
+  private[spark] def reductionOf(written: LogicalPlan): Option[LogicalPlan] = synchronized(reducedPlans.get(written))
 
   private[spark] def mayReduce: Boolean = isReducing
 
@@ -117,11 +131,6 @@ final class QueryStats private[spark] (
     val none = new ReductionProgress
     none.declined(reason)
     listener.follow(none)
-  }
-
-  /** Adaptive execution plans a block again after each stage, and it counts once. */
-  private[spark] def planned(block: AnyRef): Unit = synchronized {
-    if (knownBlocks.put(block, ()).isEmpty) plannedBlocks += 1
   }
 
   private[spark] def leftToSpark(join: String): Unit = synchronized { fallbacks = (fallbacks :+ join).distinct }
@@ -141,16 +150,11 @@ final class QueryStats private[spark] (
 
   private def reductionPhase: Option[String] = synchronized(reductions).flatMap(_.phase).lastOption
 
-  /** Says so if the query's plan has blocks that are still to be estimated. */
-  private def estimateSoFar: QueryEstimate = {
-    val soFar = estimate
-    val later = "the query's other blocks of joins. Each is estimated before its own rows move."
-    val leftOut = Option.unless(unplanned.get == 0 && soFar.blocks.size >= synchronized(plannedBlocks))(later)
-    new QueryEstimate(soFar.blocks, soFar.fallbacks, leftOut.toSeq.asJava, soFar.scans)
-  }
-
   private def estimate: QueryEstimate = {
     val (followed, left) = synchronized((rounds, fallbacks))
-    new QueryEstimate(followed.flatMap(_.estimate).asJava, left.asJava, java.util.List.of(), scans.asJava)
+    val blocks = followed.flatMap(round => round.estimate.map(round -> _))
+    val rows = blocks.toMap.transform((_, block) => block.rows)
+    val bound = ledger.flatMap(_.beyond(rows)).map(_ + rows.values.sum)
+    new QueryEstimate(blocks.map(_._2).asJava, left.asJava, scans.asJava, bound.toJavaPrimitive)
   }
 }

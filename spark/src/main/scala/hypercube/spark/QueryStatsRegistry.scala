@@ -8,10 +8,13 @@ import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.QueryEstimate
 import hypercube.spark.driver.{QueryListener, RowLimit}
-import org.apache.spark.sql.SparkSession
+import hypercube.spark.estimate.QueryLedger
+import org.apache.spark.sql.{SparkSession, classic}
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.execution.{SQLExecution, SparkPlan}
+import org.apache.spark.sql.execution.{CollectLimitExec, SQLExecution, SparkPlan, TakeOrderedAndProjectExec}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, QueryStageExec, ShuffleQueryStageExec}
+import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
+import org.apache.spark.sql.execution.joins.BaseJoinExec
 import org.apache.spark.sql.hypercube.SparkSchedulerState
 
 /**
@@ -39,6 +42,7 @@ private object QueryStatsRegistry {
         onEstimate,
         () => if (open.remove(id).isDefined) context.setLocalProperty(Property, outer),
         limit,
+        Option.unless(isAside)(new QueryLedger(context)),
         isAside)
     open(id) = watch
     context.setLocalProperty(Property, id)
@@ -90,13 +94,23 @@ private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan
   override def apply(plan: SparkPlan): SparkPlan = {
     def executors = new SparkSchedulerState(session.sparkContext).executors.size.max(1)
     def rows(stage: QueryStageExec) = stage.getRuntimeStatistics.rowCount.fold(0L)(_.toLong)
+    def isJoined(stage: QueryStageExec) =
+      plan.exists(step => step.isInstanceOf[BaseJoinExec] && step.exists(_ eq stage))
+    // A stage that only scans may run, and fail, while the estimate is made. Filling a cache takes a lock that planning needs.
+    val mustWait = plan.exists {
+      case _: QueryStageExec | _: TakeOrderedAndProjectExec | _: CollectLimitExec | _: InMemoryTableScanExec => true
+      case _ => false
+    }
+    if (mustWait) FirstEstimates.await(session.asInstanceOf[classic.SparkSession])
     for (watch <- QueryStatsRegistry.current(session)) plan.foreach {
       case stage: ShuffleQueryStageExec =>
         val written = stage.mapStats.fold(0L)(_.bytesByPartitionId.sum)
         // A shuffle that is reused has a plan for each of its readers, and each fetches it.
+        if (isJoined(stage)) watch.statement.foreach(_.spend(stage.plan.id, rows(stage)))
         watch.aboutToRead(stage.plan.id, rows(stage))
         watch.exchanged(stage.plan.id, rows(stage), written - written / executors)
       case stage: BroadcastQueryStageExec if !stage.broadcast.exists(_.isInstanceOf[BroadcastInputExec]) =>
+        watch.statement.foreach(_.spend(stage.broadcast.id, executors * rows(stage)))
         val copies = if (session.sparkContext.isLocal) 0 else executors
         watch.exchanged(
           stage.broadcast.id,

@@ -29,6 +29,7 @@ private final case class ReducedQueryExec(output: Seq[Attribute], @transient ove
 
   override protected def doExecute(): RDD[InternalRow] = QueryScopes.of(sparkContext).inQuery { scope =>
     val stats = QueryStatsRegistry.current(session).getOrElse(QueryStatsRegistry.begin(session))
+    FirstEstimates.await(session)
     logical.reduced.survivors.useFor(scope, stats.listener)
     overSurvivors.execute()
   }

@@ -251,7 +251,7 @@ class ActionsTest {
             var rows = spark.sql(
                     "SELECT * FROM (SELECT id FROM range(9) JOIN range(9) USING (id) UNION ALL SELECT 1) JOIN range(9) USING (id)");
             assertEquals(10, rows.javaRDD().collect().size());
-            assertEquals(watch.report().estimate().rows(), watch.report().shuffledRows());
+            assertEquals(watch.report().estimate().blockRows(), watch.report().shuffledRows());
         }
     }
 

@@ -42,7 +42,7 @@ class BroadcastJoinsTest {
         var outcome = run(query).assertOneRound();
         assertTrue(stays(outcome), outcome.report().estimate()::text);
         assertEquals(rows, outcome.report().shuffledRows());
-        assertEquals(rows, Hypercube.explain(spark.sql(TABLES + query)).rows());
+        assertEquals(rows, Hypercube.explain(spark.sql(TABLES + query)).blockRows());
     }
 
     @ParameterizedTest(name = "{0}")
@@ -75,10 +75,10 @@ class BroadcastJoinsTest {
             watch[0] = stats;
             spark.sql(TABLES + STAR + " UNION ALL SELECT a.id, '' FROM sales a JOIN sales b ON a.id = b.amount")
                     .collectAsList();
-            assertEquals(told.get(1).rows(), stats.report().shuffledRows());
+            assertEquals(told.get(0).rows(), stats.report().shuffledRows());
             assertEquals(0, stats.report().otherRows());
         }
-        assertEquals(List.of(0L, 0L), moved);
+        assertEquals(List.of(0L), moved);
     }
 
     static boolean stays(Outcome outcome) {

@@ -2,7 +2,7 @@ package hypercube.spark;
 
 import static org.apache.spark.sql.functions.udf;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
@@ -52,10 +52,10 @@ class ChanceInputTest {
     }
 
     @Test
-    void isNamedByExplainButNotRun() {
+    void isBoundedByExplainButNotRun() {
         var estimate = Hypercube.explain(spark.sql(QUERY.formatted(ROLLED)));
         assertEquals(0, ROLLS.get());
-        assertFalse(estimate.leftOut().isEmpty(), estimate::text);
+        assertTrue(estimate.isBound(), estimate::text);
     }
 
     @Test

@@ -171,6 +171,8 @@ class ComputedTablesTest {
         context.setJobGroup("rings", "", true);
         try (var scope = Hypercube.scope(spark);
                 var watch = Hypercube.watch(spark, estimate -> {
+                    // The query's first estimate comes before the table's rows move.
+                    if (estimate.blocks().isEmpty()) return;
                     assertNotEquals(memory, runtime.memoryForCells(), "the table is there");
                     context.cancelJobGroup("rings");
                 })) {

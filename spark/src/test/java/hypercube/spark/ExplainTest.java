@@ -1,7 +1,6 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -37,7 +36,7 @@ class ExplainTest {
         var explained = Hypercube.explain(spark.sql(T + query));
         var run = Outcome.of(spark, T + query).report().estimate();
 
-        assertEquals(List.of(), explained.leftOut());
+        assertEquals(run.blockRows(), explained.blockRows());
         assertEquals(run.rows(), explained.rows());
         assertEquals(run.fallbacks().size(), explained.fallbacks().size());
     }
@@ -71,7 +70,7 @@ class ExplainTest {
             assertEquals(3, spark.sql(query).collectAsList().size());
             assertEquals(open.report().estimate().rows(), open.report().shuffledRows());
         }
-        assertEquals(List.of(0L, 0L, 0L), movedByEstimate);
+        assertEquals(List.of(0L), movedByEstimate);
     }
 
     @ParameterizedTest
@@ -82,10 +81,10 @@ class ExplainTest {
                         + " (SELECT 3L UNION ALL SELECT dst FROM r JOIN t ON src = n WHERE n < 99) SELECT * FROM r)",
                 ", top AS (SELECT a.* FROM t a JOIN t b ON b.src = a.dst LIMIT 9) SELECT * FROM top x JOIN top y ON x.src < y.dst"
             })
-    void namesWhatMustWaitForOtherRows(String query) {
+    void boundsWhatMustWaitForOtherRows(String query) {
         var explained = Hypercube.explain(spark.sql(T + query));
 
         assertEquals(1, explained.blocks().size(), explained::text);
-        assertFalse(explained.leftOut().isEmpty(), explained::text);
+        assertTrue(explained.isBound(), explained::text);
     }
 }

@@ -1,11 +1,13 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.spark.fuzz.Snapshots;
 import hypercube.testing.KnownIssue;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -56,7 +58,6 @@ class FirstEstimateTest {
           SELECT a.dst, 1 FROM t a JOIN t b ON b.id = a.id + 1 WHERE a.id < 9 AND b.id < 9
           UNION ALL SELECT t.dst, hops + 1 FROM reached r JOIN t ON t.src = r.account WHERE hops < 3)
         SELECT count(*) FROM reached"""})
-    @KnownIssue(name = "later-blocks-outgrow-estimate", failsWith = FirstEstimate.BROKEN)
     void whenOneBlockFeedsAnother(String sql) {
         assertKept(sql);
     }
@@ -70,7 +71,6 @@ class FirstEstimateTest {
     }
 
     @Test
-    @KnownIssue(name = "later-blocks-outgrow-estimate", failsWith = FirstEstimate.BROKEN)
     void whenSingleCellsFeedEachOther() {
         assertKeptInABatch("""
             SELECT count(*) FROM (SELECT DISTINCT a.kind FROM t a JOIN t b ON b.src = a.dst WHERE a.cents > 99000) s
@@ -84,7 +84,6 @@ class FirstEstimateTest {
                 "SELECT count(*) FROM t a JOIN t b ON b.src = a.dst WHERE a.id < 9 AND b.id < 2000 AND EXISTS (SELECT 1 FROM t c WHERE c.src = b.dst AND c.dst = a.src)",
                 "SELECT count(*) FROM t a JOIN kinds k ON k.kind = a.kind JOIN t b ON b.id = CAST(a.ref AS BIGINT)"
             })
-    @KnownIssue(name = "joins-without-estimate", failsWith = FirstEstimate.BROKEN)
     void whenAJoinIsLeftToSpark(String sql) {
         assertKept(sql);
     }
@@ -125,6 +124,18 @@ class FirstEstimateTest {
         assertTrue(accuracy <= 1.5, "The cell's rows were fetched again: " + accuracy + " times the estimate");
     }
 
+    /** Spark looks for the values by a query of its own, before the pivot has a plan. */
+    @Test
+    @KnownIssue(name = "pivot-outgrows-estimate", failsWith = FirstEstimate.BROKEN)
+    void whenAPivotLooksForItsValues() {
+        var told = new CopyOnWriteArrayList<Long>();
+        try (var watch = Hypercube.watch(spark, estimate -> told.add(estimate.rows()))) {
+            var joined = spark.sql("SELECT a.id % 2 AS x, b.id % 2 AS y FROM t a JOIN t b ON b.src = a.dst");
+            joined.groupBy("x").pivot("y").count().collectAsList();
+            assertTrue(watch.report().shuffledRows() <= 1.5 * told.get(0), FirstEstimate.BROKEN);
+        }
+    }
+
     @Test
     @KnownIssue(name = "sort-outside-estimate", failsWith = FirstEstimate.BROKEN)
     void whenTheJoinsOutputIsSorted() {
@@ -134,7 +145,6 @@ class FirstEstimateTest {
     @ParameterizedTest
     @ValueSource(
             strings = {"SELECT DISTINCT src, dst FROM t", "SELECT * FROM t WHERE cents > (SELECT avg(cents) FROM t)"})
-    @KnownIssue(name = "explain-disagrees", failsWith = "explain gave 0")
     void andWithinThatOfExplain(String firstHop) {
         spark.conf().set("spark.hypercube.workers", 8);
         var sql = "SELECT count(*) FROM (" + firstHop
@@ -142,6 +152,85 @@ class FirstEstimateTest {
         long told = Hypercube.explain(spark.sql(sql)).rows();
         long rows = Outcome.of(spark, sql).report().shuffledRows();
         assertTrue(rows <= 1.5 * told, "%,d rows were shuffled, and explain gave %,d".formatted(rows, told));
+    }
+
+    /** Hot keys, padding, generators, limits and subqueries, each below a join. Here no slack is allowed. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a.id AS k FROM t a LEFT JOIN t b ON b.kind = a.kind AND b.id < 3000 WHERE a.id < 300",
+                "SELECT coalesce(b.id, 7) AS k FROM t a LEFT JOIN kinds k ON k.kind = a.id FULL JOIN t b ON b.id = k.kind",
+                "SELECT a.kind AS k FROM t a LEFT JOIN watchlist w ON w.account < a.src",
+                "SELECT explode(array(src, dst, n)) AS k FROM (SELECT src, dst, count(*) AS n FROM t GROUP BY ALL)",
+                "SELECT explode(ids) AS k FROM (SELECT collect_list(id) AS ids FROM t GROUP BY src)",
+                "SELECT count(DISTINCT dst) AS k FROM t GROUP BY ROLLUP (src, kind)",
+                "SELECT id AS k FROM t ORDER BY cents LIMIT 5000",
+                "SELECT id AS k FROM t WHERE dst NOT IN (SELECT nullif(account, 5) FROM watchlist) UNION SELECT src FROM t"
+            })
+    void aBoundIsNeverPassedAndGoesByTheData(String input) {
+        var sql = "SELECT count(*), max(x.k) FROM (" + input + ") x LEFT JOIN t y ON y.src = x.k";
+        var run = FirstEstimate.of(spark, sql, () -> {});
+        var report = run.outcome().report();
+        long forTheTotal = spark.sessionState().conf().numShufflePartitions();
+
+        assertTrue(report.estimate().isBound());
+        assertEquals(run.rows(), report.estimate().rows());
+        assertEquals(run.rows(), Hypercube.explain(spark.sql(sql)).rows());
+        assertTrue(report.shuffledRows() + report.otherRows() - forTheTotal <= run.rows(), report.fields()::toString);
+        assertTrue(run.rows() <= 10 * report.otherRows(), report.fields()::toString);
+    }
+
+    @Test
+    void anOuterJoinOfTablesIsEstimatedExactly() {
+        var sql = "SELECT a.id, b.id FROM t a LEFT JOIN t b ON b.id = a.dst WHERE a.cents < 5000";
+        var run = FirstEstimate.of(spark, sql, () -> {});
+        assertEquals(run.outcome().report().otherRows(), run.rows());
+    }
+
+    @Test
+    void aRangeOfWhichOnlyTheStartIsReadIsNotCounted() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10m");
+        var sql = "SELECT a.id FROM range(1000000000000000) a LEFT JOIN range(3) b ON b.id < a.id WHERE a.id % 7 = 1 LIMIT 5";
+        assertTrue(Outcome.of(spark, sql).report().estimate().isBound());
+    }
+
+    /** The limit is reached in the first partition, so Spark never opens the second. */
+    @Test
+    void aCountThatFailsDoesNotFailTheQuery() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10m");
+        var ids = spark.range(0, 100, 1, 2).toDF();
+        var rows = ids.javaRDD().mapPartitionsWithIndex((partition, own) -> {
+            if (partition > 0) throw new IllegalStateException("This partition cannot be opened");
+            return own;
+        }, false);
+        spark.createDataFrame(rows, ids.schema()).createOrReplaceTempView("broken");
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            var sql = "SELECT a.id FROM broken a LEFT JOIN range(3) b ON b.id < a.id LIMIT 5";
+            assertEquals(5, spark.sql(sql).collectAsList().size());
+            assertTrue(watch.report().estimate().isBound());
+        }
+    }
+
+    @Test
+    void theAnchorOfARecursionIsPreparedOnlyForItsRuns() {
+        var report = Outcome.of(spark, """
+            WITH RECURSIVE reached(account, hops) AS (
+              SELECT a.dst, 1 FROM t a JOIN t b ON b.id = a.id + 1 WHERE a.id < 9
+              UNION ALL SELECT account, hops + 1 FROM reached WHERE hops < 2)
+            SELECT count(*) FROM reached""").report();
+        assertTrue(report.blocks().stream().allMatch(block -> block.rows() > 0), report.fields()::toString);
+    }
+
+    /** The second block is planned for more workers than the bound reckoned with, as if the cluster had grown. */
+    @Test
+    void aStepThatWouldPassTheBoundIsRefused() {
+        spark.conf().set("spark.hypercube.workers", 1);
+        var sql =
+                "SELECT count(*) FROM (SELECT DISTINCT src, dst FROM t) a JOIN t b ON b.src = a.dst JOIN t c ON c.src = b.dst AND c.dst = a.src";
+        var failure = assertThrows(
+                Exception.class,
+                () -> FirstEstimate.of(spark, sql, () -> spark.conf().set("spark.hypercube.workers", 216)));
+        assertTrue(failure.getMessage().contains("SLACK_EXHAUSTED"), failure::toString);
     }
 
     private void assertKeptInABatch(String sql) {

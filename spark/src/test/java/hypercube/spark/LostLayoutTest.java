@@ -115,6 +115,8 @@ class LostLayoutTest {
         chooseWay(true);
         var isKilled = new AtomicBoolean(inAPass);
         var outcome = survives(sql, estimate -> {
+            // The query's first estimate comes before its table is laid out, and the block's after the passes.
+            if (estimate.blocks().isEmpty()) return;
             assertEquals(inAPass, pass.wasReached());
             if (!isKilled.getAndSet(true)) assertTrue(executors.kill(Collections.min(before)));
         });
@@ -140,7 +142,7 @@ class LostLayoutTest {
                 Outcome.of(spark, sql + " WHERE tripwire(s.id + town) >= 0").assertAnswer(answer);
         assertTrue(join.wasReached());
         assertTrue(BroadcastJoinsTest.stays(outcome));
-        assertEquals(64 * (1 + EXECUTORS), outcome.report().estimate().rows());
+        assertEquals(64 * (1 + EXECUTORS), outcome.report().estimate().blockRows());
         assertTrue(outcome.accuracy() <= 1.5, outcome.report().shuffledRows() + " rows");
     }
 

@@ -70,9 +70,9 @@ public record Outcome(Answer answer, QueryReport report) {
         return blocksThatNote("stays where it is");
     }
 
-    /** Rows shuffled over rows estimated. */
+    /** The rows that the blocks shuffled, over their own estimates. */
     public double accuracy() {
-        long estimated = report.estimate().rows();
+        long estimated = report.estimate().blockRows();
         return report.shuffledRows() == estimated ? 1 : (double) report.shuffledRows() / estimated;
     }
 
@@ -94,7 +94,7 @@ public record Outcome(Answer answer, QueryReport report) {
                 .mapToLong(rows -> rows)
                 .sum();
         assertEquals(planned, report.shuffledRows(), 0.1 * planned, plan);
-        assertEquals(Math.ceil(2 * planned / 1.5), report.estimate().rows(), plan);
+        assertEquals(Math.ceil(2 * planned / 1.5), report.estimate().blockRows(), plan);
         return this;
     }
 

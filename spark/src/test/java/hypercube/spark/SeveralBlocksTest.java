@@ -1,15 +1,15 @@
 package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryEstimate;
-import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A query's estimate comes block by block, and must not pass for the whole before it is. */
+/** A query has one figure from the start. It is its blocks' sum if they are all known by then, and otherwise says that it is a bound. */
 @Tag("slow")
 class SeveralBlocksTest {
     private static final String PATHS = """
@@ -20,23 +20,25 @@ class SeveralBlocksTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
-            alone           | 1 | SELECT * FROM two
-            side by side    | 2 | SELECT * FROM two UNION ALL SELECT * FROM back
-            one feeds one   | 2 | SELECT * FROM two JOIN t ON t.dst = two.n
-            two feed one    | 3 | SELECT * FROM two JOIN back ON back.dst = two.src
-            in a subquery   | 2 | SELECT *, (SELECT max(n) FROM back) FROM two
+            alone           | 1 | 1 | SELECT * FROM two
+            side by side    | 2 | 1 | SELECT * FROM two UNION ALL SELECT * FROM back
+            one feeds one   | 2 | 3 | SELECT * FROM two JOIN t ON t.dst = two.n
+            two feed one    | 3 | 4 | SELECT * FROM two JOIN back ON back.dst = two.src
+            in a subquery   | 2 | 1 | SELECT *, (SELECT max(n) FROM back) FROM two
             """)
-    void anEstimateSaysWhetherMoreBlocksFollow(String name, int blocks, String query) {
+    void theFirstEstimateIsTheWholeQuerys(String name, int blocks, int tellings, String query) {
         var spark = LocalSpark.session();
         var told = new CopyOnWriteArrayList<QueryEstimate>();
         try (var watch = Hypercube.watch(spark, told::add)) {
             spark.sql(PATHS + query).collectAsList();
-            assertEquals(List.of(), watch.report().estimate().leftOut());
-        }
-
-        assertEquals(blocks, told.size());
-        for (QueryEstimate soFar : told) {
-            assertEquals(soFar.blocks().size() == blocks, soFar.leftOut().isEmpty(), soFar::text);
+            var report = watch.report();
+            assertEquals(blocks, report.estimate().blocks().size());
+            assertTrue(report.estimate().blockRows() <= report.estimate().rows());
+            assertEquals(tellings, told.size());
+            for (QueryEstimate soFar : told) {
+                assertEquals(report.estimate().rows(), soFar.rows(), soFar::text);
+                assertEquals(tellings > 1, soFar.isBound(), soFar::text);
+            }
         }
     }
 }

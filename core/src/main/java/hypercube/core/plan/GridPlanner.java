@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -100,6 +101,11 @@ public final class GridPlanner {
                 new PlanExplainer(best, orderOptimizer).all(order, capacity.workers()));
     }
 
+    /** No plan has more cells than this. */
+    public static int mostCells(OptionalInt workers, int machines) {
+        return workers.orElse(4 * machines);
+    }
+
     private IntStream gridSizes() {
         if (capacity.workers().isPresent()) {
             return capacity.workers().stream();
@@ -107,7 +113,7 @@ public final class GridPlanner {
         int machines = capacity.machines();
         return IntStream.concat(
                         IntStream.iterate(machines, size -> size > 0, size -> size > 4 ? size / 2 : size - 1),
-                        IntStream.of(2 * machines, 4 * machines))
+                        IntStream.of(2 * machines, mostCells(capacity.workers(), machines)))
                 .distinct();
     }
 

@@ -87,11 +87,10 @@ public record BatchPlan(
 
         private static String describe(QueryEstimate estimate) {
             var parts = new ArrayList<String>();
-            if (!estimate.blocks().isEmpty()) {
+            if (estimate.isBound()) {
+                parts.add("at most %,d rows shuffled".formatted(estimate.rows()));
+            } else if (!estimate.blocks().isEmpty()) {
                 parts.add("an estimated %,d rows shuffled".formatted(estimate.rows()));
-            }
-            if (!estimate.leftOut().isEmpty()) {
-                parts.add("joins that cannot be estimated yet");
             }
             if (!estimate.fallbacks().isEmpty()) {
                 parts.add("joins that are left to Spark");

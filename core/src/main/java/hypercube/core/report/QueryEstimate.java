@@ -5,22 +5,41 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 
 /**
- * What a query will shuffle, known before a row moves.
+ * What a query will shuffle for its joins, known before a row moves.
  *
+ * @param blocks those whose own figures are known so far
  * @param fallbacks each join that is left to Spark, and why
- * @param leftOut what these figures do not cover, such as a block whose input has yet to be computed
  * @param scans none unless the query has been reduced
+ * @param bound for the whole query, unless these blocks are all that will move rows for its joins
  */
 public record QueryEstimate(
-        List<JoinEstimate> blocks, List<String> fallbacks, List<String> leftOut, List<ScanEstimate> scans) {
-    public QueryEstimate(List<JoinEstimate> blocks, List<String> fallbacks, List<String> leftOut) {
-        this(blocks, fallbacks, leftOut, List.of());
+        List<JoinEstimate> blocks, List<String> fallbacks, List<ScanEstimate> scans, OptionalLong bound) {
+    /** No query could move this many rows, and the figures of thousands of queries can still be added up. */
+    private static final long MOST_ROWS = 1_000_000_000_000_000L;
+
+    public QueryEstimate(List<JoinEstimate> blocks, List<String> fallbacks, List<ScanEstimate> scans) {
+        this(blocks, fallbacks, scans, OptionalLong.empty());
     }
 
+    /** A bound as it is told. It may be infinite. */
+    public static long capped(double rows) {
+        return (long) Math.min(MOST_ROWS, Math.ceil(rows));
+    }
+
+    /** The query's one figure, which does not change once it has been told. */
     public long rows() {
+        return bound.orElse(blockRows());
+    }
+
+    public boolean isBound() {
+        return bound.isPresent();
+    }
+
+    public long blockRows() {
         return sum(JoinEstimate::rows);
     }
 
@@ -31,12 +50,14 @@ public record QueryEstimate(
         fields.put("cells", largest.map(JoinEstimate::cells).orElse(0));
         fields.put("shares", largest.map(JoinEstimate::shares).orElse(Map.of()));
         fields.put("estimated_rows", rows());
+        fields.put("is_bound", isBound());
         fields.put("estimated_worker_rows_max", sum(JoinEstimate::workerRowsMax));
         fields.put("textbook_rows", sum(JoinEstimate::textbookRows));
         fields.put("survey_bytes", sum(JoinEstimate::surveyBytes));
         fields.put("survey_passes", sum(JoinEstimate::surveyPasses));
         fields.put("fallbacks", fallbacks);
-        fields.put("left_out", leftOut);
+        // Scripts read this to learn whether an estimate is the whole query's, as it now always is.
+        fields.put("left_out", List.of());
         fields.put("scans", scans.stream().map(ScanEstimate::fields).toList());
         fields.put("blocks", blocks.stream().map(JoinEstimate::fields).toList());
         return fields;
@@ -44,20 +65,23 @@ public record QueryEstimate(
 
     /**
      * The plan in an analyst's words. Each block and each remark is a paragraph, so that a client that follows a growing
-     * estimate can print only the new ones. Several blocks are followed by their total.
+     * estimate can print only the new ones. The query's figure comes before its blocks'.
      */
     public String text() {
         var paragraphs = new ArrayList<String>();
         if (!scans.isEmpty()) {
             paragraphs.add(ScanEstimate.text(scans));
         }
-        blocks.forEach(block -> paragraphs.add(block.text()));
-        if (blocks.size() > 1) {
+        if (isBound()) {
+            paragraphs.add(("Estimate in all: at most %,d rows shuffled\n"
+                            + "  - This is an upper bound, since a join reads rows that must be computed first, or is left to Spark.\n")
+                    .formatted(rows()));
+        } else if (blocks.size() > 1) {
             paragraphs.add(
                     "Estimate in all: %,d rows shuffled, by %d blocks of joins\n".formatted(rows(), blocks.size()));
         }
+        blocks.forEach(block -> paragraphs.add(block.text()));
         fallbacks.forEach(join -> paragraphs.add("Left to Spark: " + join + "\n"));
-        leftOut.forEach(part -> paragraphs.add("Not in this estimate: " + part + "\n"));
         return paragraphs.isEmpty() ? "The query has no join.\n" : String.join("\n", paragraphs);
     }
 

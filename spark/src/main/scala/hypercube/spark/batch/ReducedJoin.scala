@@ -11,8 +11,10 @@ import hypercube.spark.recognise.{GroupedOutput, JoinSource, MultiJoin}
 import hypercube.spark.scope.QueryScope
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.plans.logical.Join
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.QueryExecution
+import org.apache.spark.sql.hypercube.PlanInternals
 
 /** A block whose sources read survivors. Each atom has a source of its own. */
 private[spark] sealed abstract class ReducedJoin(written: MultiJoin, sources: Seq[JoinSource])
@@ -68,7 +70,9 @@ private[spark] final class SingleCellBlock private[batch] (
   private val runtime = survivors.runtime
   private val mayBeLost = !runtime.context.isLocal
 
-  override def dryRun(session: SparkSession, scope: QueryScope, conf: HypercubeConf): JoinEstimate =
+  override def dryRun(session: SparkSession, scope: QueryScope, conf: HypercubeConf): JoinEstimate = estimate
+
+  def estimate: JoinEstimate =
     EstimateBuilder.ofOneCell(
       query,
       fetched.lazyZip(unreduced).map(_.map(_.rows).sum + _).toArray,
@@ -84,7 +88,7 @@ private[spark] final class SingleCellBlock private[batch] (
       progress: JoinProgress,
       totals: Option[GroupedOutput],
       listener: QueryListener): () => RDD[InternalRow] = {
-    val estimate = dryRun(session, scope, conf)
+    val estimate = this.estimate
     val ledger = new SingleCellLedger(estimate, survivors.service, mayBeLost, runtime.scheduler)
     runtime.open(account.ledger, ledger)
     listener.follow(progress)
@@ -107,7 +111,11 @@ private[spark] final class SingleCellBlock private[batch] (
     val rows = source.plan match {
       case scan: SurvivorScan => scan.rows
       case plan if SurvivorScan.isOneTask(plan) =>
-        QueryExecution.prepareExecutedPlan(session, plan).execute().mapPartitions(ColumnPacker.ofRows(_, types))
+        // Spark may move rows for a join of its own, and only in an adaptive plan are they counted.
+        val planned =
+          if (plan.exists(_.isInstanceOf[Join])) PlanInternals.physical(session, plan)
+          else QueryExecution.prepareExecutedPlan(session, plan)
+        planned.execute().mapPartitions(ColumnPacker.ofRows(_, types))
       case plan => InputScans.rows(session, plan, source.scanned, source.hint)
     }
     rows.getNumPartitions match {

@@ -47,8 +47,10 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
     progress.estimated(estimate, Some(ledger))
     listener.follow(progress)
     listener.announce()
-    progress.enter("join")
   }
+
+  /** The query's estimate has been told, and Spark is about to gather or to join. */
+  def begin(): Unit = synchronized(if (progress.phase != "joining") progress.enter("join"))
 
   /** Whether the input has yet to be gathered in this run. It is true only once. */
   def claim(input: Int): Boolean = synchronized(gathered.add(input))

@@ -88,9 +88,13 @@ private[spark] final class MultiwayJoinExecution(
     inputs.release()
     listener.announce()
     ready.fold[() => RDD[InternalRow]] {
-      progress.enter("join")
-      leaveQueues()
-      () => runtime.context.parallelize(Seq.empty[InternalRow], 1)
+      place.leave()
+      ticket.leave()
+      // The query must not seem to be joining while its estimate is still being made.
+      () => {
+        Seq("join", "done").foreach(progress.enter)
+        runtime.context.parallelize(Seq.empty[InternalRow], 1)
+      }
     } { work =>
       def onClaim(fetchMillis: Long): Unit = {
         progress.fetched(fetchMillis)

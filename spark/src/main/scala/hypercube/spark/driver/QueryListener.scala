@@ -1,10 +1,15 @@
 package hypercube.spark.driver
 
+import org.apache.spark.sql.classic.SparkSession
+
 /** Is told of a query's rounds, estimates and waits as they happen. */
 trait QueryListener {
 
   /** Is charged for rows before they move. A round's are charged when it is announced. */
   private[spark] def limit: RowLimit
+
+  /** Returns when the query's first estimate has been told, so that rows may move. */
+  def awaitEstimate(session: SparkSession): Unit
 
   /** Charges the query for a round. */
   def follow(round: JoinProgress): Unit

@@ -55,7 +55,7 @@ object FlattenedJoins extends PredicateHelper {
     Option.when(startAt(root))(of(root)).filter(FallbackPolicy.ofBlock(root, _).isEmpty)
 
   /** Whether the plan is an inner join, or only filters and projections away from one. */
-  private[recognise] def startAt(plan: LogicalPlan): Boolean = plan match {
+  def startAt(plan: LogicalPlan): Boolean = plan match {
     case join: Join => FallbackPolicy.ofJoin(join).isEmpty
     case Filter(condition, child) => condition.deterministic && startAt(child)
     case project @ Project(columns, child) => columns.forall(isPlain) && startAt(child) && isCheapToInline(project)

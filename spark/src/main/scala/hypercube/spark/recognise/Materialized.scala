@@ -34,6 +34,7 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan) {
    * @param listener the first reader's is charged for the rows that are sent to a second executor
    */
   def rows(listener: QueryListener): ReplicatedRdd[ColumnarRows] = {
+    listener.awaitEstimate(session)
     storing.lockInterruptibly()
     try {
       if (stored.isEmpty) {

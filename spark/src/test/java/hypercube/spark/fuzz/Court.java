@@ -56,6 +56,8 @@ record Court(Engines engines) {
         } catch (Exception | AssertionError | StackOverflowError error) {
             return judgeError(check, error);
         }
+        var estimate = outcome.report().estimate();
+        if (estimate.blockRows() > estimate.rows()) return new Failed("unsound first estimate", estimate.text());
         try {
             var verdict = check.judge(outcome);
             if (verdict instanceof Agreed agreed && metALoss.getAsBoolean()) {
@@ -87,7 +89,7 @@ record Court(Engines engines) {
     private Verdict judgeEstimate(Check check, Outcome outcome, Agreed agreed) {
         if (outcome.keptEstimate()) return agreed;
         if (outcome.accuracy() > 1) return Failed.missedEstimate(outcome);
-        if (engines.isCluster() && outcome.report().estimate().rows() <= withFullReserve(outcome)) return agreed;
+        if (engines.isCluster() && outcome.report().estimate().blockRows() <= withFullReserve(outcome)) return agreed;
         if (isCeiling(outcome)) return agreed.with(Excuse.BELOW_A_CEILING.words);
         return check.mayStopEarly(outcome) ? agreed.with(Excuse.STOPPED_EARLY.words) : Failed.missedEstimate(outcome);
     }

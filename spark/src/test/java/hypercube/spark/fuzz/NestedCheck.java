@@ -133,7 +133,7 @@ final class NestedCheck implements Check {
         if (query.action() == Action.COLLECT && query.sql().hashCode() % EXPLAIN_PERIOD == 0) {
             QueryEstimate explained = Hypercube.explain(engines.spark.sql(query.sql()));
             int blocks = outcome.report().estimate().blocks().size();
-            if (explained.leftOut().isEmpty() && explained.blocks().size() < blocks) {
+            if (!explained.isBound() && explained.blocks().size() < blocks) {
                 return new Failed("incomplete explanation", blocks + " blocks ran after\n" + explained.text());
             }
         }

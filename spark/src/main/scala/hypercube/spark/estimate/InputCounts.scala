@@ -1,0 +1,102 @@
+package hypercube.spark.estimate
+
+import scala.collection.mutable
+import scala.util.Try
+
+import hypercube.spark.codegen.InputEvaluationException
+import hypercube.spark.recognise.{CountedScan, Repeatability, TableSnapshot}
+import org.apache.commons.collections4.map.LRUMap
+import org.apache.spark.rdd.RDD
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.plans.logical.{LocalRelation, LogicalPlan, Project, Range}
+import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.hypercube.PlanInternals
+import org.apache.spark.sql.types.IntegerType
+
+/** Counts the rows of plans that only scan and filter, where they lie. No row moves. */
+private final class InputCounts(session: SparkSession) {
+  import InputCounts._
+
+  private val counted = mutable.Map.empty[LogicalPlan, Option[Long]]
+
+  /** None if the plan is not of that kind, or raises an error, which the query itself may never meet. */
+  def rows(plan: LogicalPlan): Option[Long] = plan match {
+    case scan: CountedScan => Some(scan.count)
+    case Project(_, child) => rows(child)
+    case _: Range | _: LocalRelation => plan.maxRows
+    case _ => TableSnapshot.of(plan).map(_.rows).orElse(fullestBucket(plan, Literal(0), 1))
+  }
+
+  /**
+   * At least the most rows that have one value of the key, other than null. Keys are counted by their hash, so this is too
+   * high by about one row in [[Buckets]]. A table never changes, so the degrees of its columns are remembered.
+   */
+  def degree(plan: LogicalPlan, key: Expression): Option[Long] = {
+    def count(rows: LogicalPlan, value: Expression) =
+      fullestBucket(rows, If(IsNull(value), Literal(null, IntegerType), new Murmur3Hash(Seq(value))), Buckets)
+    (TableSnapshot.of(plan), key) match {
+      case (Some(table), column: Attribute) if table.ordinalOf(column).isDefined =>
+        // The scan may skip rows that another query's would not.
+        def ofWholeTable = count(table.relation.get, table.columns(table.ordinalOf(column).get))
+        val name = (table.id, column.name)
+        ofTables.synchronized(Option(ofTables.get(name))).map(Long.unbox).orElse {
+          ofWholeTable.tapEach(rows => ofTables.synchronized(ofTables.put(name, rows))).headOption
+        }
+      case _ => count(plan, key)
+    }
+  }
+
+  /** The most elements that an array or a map has in any row. */
+  def longest(plan: LogicalPlan, array: Expression): Option[Long] = Option
+    .when(isCountable(plan))(Project(Seq(Alias(Size(array, legacySizeOfNull = true), "size")()), plan))
+    .flatMap(scan)
+    .flatMap { sizes =>
+      val bySplit = sizes.context.runJob(sizes, largest _)
+      Option.when(bySplit.forall(_.isDefined))(bySplit.flatten.maxOption.getOrElse(0L))
+    }
+
+  def partitions(plan: LogicalPlan): Option[Int] =
+    Option.when(isCountable(plan))(plan).flatMap(scan).map(_.getNumPartitions)
+
+  private def fullestBucket(plan: LogicalPlan, hash: Expression, buckets: Int): Option[Long] =
+    Option.when(isCountable(plan))(Project(Seq(Alias(hash, "hash")()), plan)).flatMap { hashes =>
+      counted.getOrElseUpdate(hashes.canonicalized, scan(hashes).flatMap(fullest(_, buckets)))
+    }
+
+  private def scan(plan: LogicalPlan): Option[RDD[InternalRow]] =
+    try Some(PlanInternals.resume(session, plan).executedPlan.execute())
+    catch { case InputEvaluationException() => None }
+}
+
+private object InputCounts {
+  private val Buckets = 1 << 14
+  private val ofTables = new LRUMap[(String, String), java.lang.Long](1000)
+
+  /** A longer range may be meant as an endless one, of which a LIMIT reads only the start. */
+  private val LongestCountedRange = 100000000L
+
+  /** Reading survivors might move them. */
+  def isCountable(plan: LogicalPlan): Boolean =
+    Repeatability.isPlain(plan) && PlanInternals.isStorable(plan) && !plan.exists {
+      case range: Range => range.numElements > LongestCountedRange
+      case node => node.isInstanceOf[CountedScan]
+    }
+
+  private def fullest(hashes: RDD[InternalRow], buckets: Int): Option[Long] = {
+    var totals = Option(new Array[Long](buckets))
+    def add(partition: Int, counts: Option[Array[Long]]): Unit =
+      totals = totals.zip(counts).map { case (sums, more) => Array.tabulate(buckets)(at => sums(at) + more(at)) }
+    hashes.context.runJob(hashes, countByBucket(buckets) _, add _)
+    totals.map(_.max)
+  }
+
+  private def largest(sizes: Iterator[InternalRow]): Option[Long] = Try(sizes.foldLeft(0L)(_ max _.getInt(0))).toOption
+
+  private def countByBucket(buckets: Int)(hashes: Iterator[InternalRow]): Option[Array[Long]] =
+    Try {
+      val counts = new Array[Long](buckets)
+      hashes.foreach(hash => if (!hash.isNullAt(0)) counts(hash.getInt(0) & (buckets - 1)) += 1)
+      counts
+    }.toOption
+}
