@@ -10,7 +10,7 @@ RUN = Path(__file__).with_name("run")
 # Known issues break these checks in some runs only, so they print what they find and fail no build.
 UNCOUNTED = (
     "--uncounted what_can_be_computed_again_is a_fault_is_reported_as_one "
-    "rows_outside_the_cube_stay_within_the_estimate a_layouts_rows_are_told_before_they_move"
+    "rows_outside_the_cube_stay_within_the_estimate"
 )
 # The longest come first.
 SIDE_BY_SIDE = (

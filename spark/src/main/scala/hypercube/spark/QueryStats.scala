@@ -1,5 +1,6 @@
 package hypercube.spark
 
+import java.util.Optional
 import java.util.concurrent.atomic.AtomicInteger
 import java.util.function.Consumer
 
@@ -8,7 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.OptionConverters._
 
 import hypercube.core.report.{QueryEstimate, QueryReport, ReductionReport, ScanEstimate}
-import hypercube.spark.driver.{JoinProgress, QueryListener, ReductionProgress, RowLimit}
+import hypercube.spark.driver.{JoinProgress, LayoutBudget, QueryListener, ReductionProgress, RowLimit}
 import hypercube.spark.estimate.{QueryLedger, StatementLedger}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.classic.SparkSession
@@ -28,6 +29,7 @@ final class QueryStats private[spark] (
   private val exchangeRows = mutable.Map.empty[Int, Long]
   private val chargedShuffles = mutable.Set.empty[Int]
   private var movedRows = 0L
+  private val layoutBudget = new LayoutBudget
   private var layoutRows = 0L
   private var sentBytes = 0L
   private val exchangeBytes = mutable.Map.empty[Int, Long]
@@ -49,7 +51,10 @@ final class QueryStats private[spark] (
   }
 
   /** The layout's estimate and the ceilings, which are known before the layout is built and before the first pass. */
-  def reduction(): ReductionReport = synchronized(reductions).map(_.report).foldLeft(ReductionReport.NONE)(_.and(_))
+  def reduction(): ReductionReport = {
+    val ofLayouts = new ReductionReport(layoutBudget.estimate.toJava, Optional.empty(), Optional.empty())
+    synchronized(reductions).map(_.report).foldLeft(ofLayouts)(_.and(_))
+  }
 
   /** Until it has, the phase and the progress say nothing. */
   def hasPhase(): Boolean = reductionPhase.isDefined || synchronized(rounds.nonEmpty)
@@ -79,6 +84,8 @@ final class QueryStats private[spark] (
 
   private[spark] object listener extends QueryListener {
     override private[spark] def limit: RowLimit = rowLimit
+
+    override private[spark] def layouts: LayoutBudget = layoutBudget
 
     override def follow(round: JoinProgress): Unit = QueryStats.this.synchronized {
       reductions.foreach(_.handOver(round))

@@ -20,13 +20,13 @@ class CeilingsTest {
             "SELECT count(*) FROM t a JOIN t b ON a.dst = b.src" + " JOIN t c ON b.dst = c.src AND c.dst = a.src";
 
     @Test
-    void theLayoutMovesTheRowsThatItEstimated() {
+    void everyQueryIsToldTheLayoutsRowsWithAsManyInReserve() {
         var spark = batch(RING);
         var first = Outcome.of(spark, RING).report();
         assertEquals(2 * ROWS, first.layoutRows());
-        assertEquals(2 * ROWS, first.reduction().layout().orElseThrow().rows());
+        assertEquals(2 * first.layoutRows(), first.reduction().layout().orElseThrow().rows());
         assertWithinCeilings(first.reduction());
-        assertFalse(Outcome.of(spark, RING).report().reduction().layout().isPresent());
+        assertEquals(first.reduction().layout(), Outcome.of(spark, RING).report().reduction().layout());
     }
 
     @Test

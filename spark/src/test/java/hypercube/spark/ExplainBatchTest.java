@@ -40,7 +40,7 @@ class ExplainBatchTest {
 
         QUERIES.values().forEach(sql -> Hypercube.expect(spark.sql(sql)));
         var reduction = Outcome.of(spark, QUERIES.get("ada")).report().reduction();
-        assertEquals(Optional.of(layout.estimate()), reduction.layout());
+        assertEquals(Optional.of(layout.estimate().withReserve()), reduction.layout());
         assertEquals(plan.queries().get(0).ceilings(), reduction.ceilings());
         assertTrue(explain(spark).layout().orElseThrow().isBuilt());
     }

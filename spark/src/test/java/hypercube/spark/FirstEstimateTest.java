@@ -96,7 +96,6 @@ class FirstEstimateTest {
     }
 
     @Test
-    @KnownIssue(name = "layout-outside-estimate", failsWith = "were laid out again")
     void whenALostLayoutIsBuiltAgain() {
         var sql = "SELECT count(*) FROM t a JOIN t b ON b.src = a.dst WHERE a.id < 9";
         assertEquals(1, Outcome.inABatch(spark, sql).singleCells());

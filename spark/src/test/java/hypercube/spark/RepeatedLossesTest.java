@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import scala.Option;
 import scala.collection.immutable.Map$;
 import scala.collection.immutable.Map.Map1;
@@ -65,6 +66,29 @@ class RepeatedLossesTest {
                 }
             });
             assertEquals(JoinException.Code.WORKERS_LOST, failure.code());
+        }
+    }
+
+    /** The second query has a reserve of its own, although the layout has been built three times by then. */
+    @Test
+    void eachQueryHasTheLayoutBuiltThreeTimesAtMost() throws Exception {
+        Hypercube.expect(spark.sql(PAIRS));
+        for (int queries = 0; queries < 2; queries++) {
+            try (var query = Hypercube.scope(spark);
+                    var watch = Hypercube.watch(spark, estimate -> {})) {
+                var service = find(SurvivorRdd.class, spark.sql(PAIRS).queryExecution().toRdd()).service();
+                var locate = new DriverRequest.LocateSurvivors(0);
+                long told = watch.reduction().layout().orElseThrow().rows();
+                Executable survivesALoss = () -> {
+                    BatchLayouts.lose(spark);
+                    Eventually.holds("they are found", () -> ((Option<?>) service.answer(locate)).isDefined());
+                };
+
+                assertDoesNotThrow(survivesALoss);
+                assertDoesNotThrow(survivesALoss);
+                assertEquals(JoinException.Code.WORKERS_LOST, assertThrows(JoinException.class, survivesALoss).code());
+                assertEquals(1.5 * told, watch.report().layoutRows());
+            }
         }
     }
 

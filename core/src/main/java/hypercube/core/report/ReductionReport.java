@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * What a query has told of its reductions so far. Each part is known before the next.
  *
- * @param layout the one that the query waits for, or has waited for
+ * @param layout the one that the query uses, with a reserve for building it again
  * @param ceilings over the blocks whose first pass may have been sent
  * @param measured over the blocks whose reduction has ended
  */
@@ -27,7 +27,8 @@ public record ReductionReport(
     /** What is told in advance, in paragraphs like those of {@link QueryEstimate#text}. */
     public List<String> paragraphs() {
         return Stream.concat(
-                        layout.map(cost -> "Layout: " + cost.text() + "\n").stream(),
+                        layout.map(cost -> "Layout: " + cost.text()
+ + "\n  - Half of those rows are in reserve, and none move while the layout is there and whole.\n").stream(),
                         ceilings.map(most -> "Ceilings: " + most.text() + "\n").stream())
                 .toList();
     }

@@ -9,7 +9,7 @@ import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
 import hypercube.spark.codegen.SessionSettings
-import hypercube.spark.driver.DriverRuntime
+import hypercube.spark.driver.{DriverRuntime, LayoutBudget}
 import hypercube.spark.recognise.PlanEquivalence
 import hypercube.spark.recognise.scans.TableProbe
 import org.apache.spark.sql.catalyst.expressions.Expression
@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory
  */
 private final class ClusterLayout(runtime: DriverRuntime, val definition: LayoutDefinition) {
   private var current: Option[CompletableFuture[LayoutGeneration]] = None
+  private val id = runtime.scheduler.newShuffleId()
+  private var buildings = 0
   private var users = 0
   private var usersWithPriority = 0
   private var isRetired = false
@@ -38,6 +40,12 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   /** None unless it is built and whole. */
   def ready: Option[LayoutGeneration] = synchronized(current).flatMap(built).filterNot(_.isLost)
 
+  /** As [[ready]], for a query that is to use it. */
+  def readyWithin(budget: LayoutBudget): Option[LayoutGeneration] =
+    synchronized(ready.filter(_ => budget.admits(id, buildings)))
+
+  def tellTo(budget: LayoutBudget): Unit = budget.tell(id, definition.estimate)
+
   /** Whether a query that can do without it may wait for it. For a while after it has failed or retired, none does. */
   def isWorthAwaiting: Boolean = restsUntil.isOverdue()
 
@@ -50,12 +58,19 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
 
   def claim(): Unit = claimedUntil = ClusterLayout.Claim.fromNow
 
-  /** Starts to build it if need be. It fails only after several tries. */
-  def generation(): CompletableFuture[LayoutGeneration] = synchronized {
-    if (current.forall(building => building.isDone && built(building).forall(_.isLost))) {
-      current = Some(CompletableFuture.supplyAsync(() => build(ClusterLayout.Tries), ClusterLayout.inBackground))
+  /** Starts to build it if need be. It fails only after several tries, or if the query's budget is used up. */
+  def generation(budget: LayoutBudget): CompletableFuture[LayoutGeneration] = synchronized {
+    val isGone = current.forall(building => building.isDone && built(building).forall(_.isLost))
+    if (budget.admits(id, if (isGone) buildings + 1 else buildings)) {
+      if (isGone) {
+        buildings += 1
+        current = Some(CompletableFuture.supplyAsync(() => build(ClusterLayout.Tries), ClusterLayout.inBackground))
+      }
+      current.get.copy()
+    } else {
+      val reason = "the layout was lost three times, and one more building would move over 1.5 times its estimate"
+      CompletableFuture.failedFuture(new IllegalStateException(reason))
     }
-    current.get.copy()
   }
 
   /** Keeps it from being dropped, even if it is retired, until the result is closed. */

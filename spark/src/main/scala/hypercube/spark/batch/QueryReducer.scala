@@ -66,7 +66,7 @@ private[spark] final class QueryReducer(
   private def layoutFor(opened: LogicalPlan): Either[Option[String], ClusterLayout] = batch match {
     case Some(own) =>
       var chosen: Either[String, ClusterLayout] = null
-      progress.awaitingLayout(None)
+      progress.awaitingLayout()
       listener.heldBack { chosen = own.layout(choose) }
       chosen
         .filterOrElse(_.isWorthAwaiting, "the batch's layout could not be kept")
@@ -90,8 +90,10 @@ private[spark] final class QueryReducer(
       tries: Int): Either[Option[String], ReducedPlan] = {
     val outcome =
       try {
-        if (batch.isDefined && layout.ready.isEmpty) progress.awaitingLayout(Some(layout.definition.estimate))
-        val generation = if (batch.isDefined) Some(layout.generation().get()) else layout.ready
+        layout.tellTo(listener.layouts)
+        if (batch.isDefined && layout.ready.isEmpty) progress.awaitingLayout()
+        val generation =
+          if (batch.isDefined) Some(layout.generation(listener.layouts).get()) else layout.readyWithin(listener.layouts)
         progress.end()
         Some(for {
           built <- generation.toRight(None)

@@ -3,6 +3,7 @@ package hypercube.spark.batch
 import java.util.concurrent.{CompletableFuture, CompletionException}
 
 import hypercube.core.reduce.{CoveringQuery, ReductionPlan, ReductionResult}
+import hypercube.spark.driver.LayoutBudget
 
 /**
  * A reduction that has ended on one generation of a layout, whose members hold its survivors.
@@ -62,7 +63,9 @@ private final class Reduction(
   }
 
   /** Has the layout built if need be. */
-  def run(): CompletableFuture[ReductionRun] = attempt(layout.generation())
+  def run(budget: LayoutBudget): CompletableFuture[ReductionRun] = attempt(layout.generation(budget))
+
+  def tellTo(budget: LayoutBudget): Unit = layout.tellTo(budget)
 
   def on(generation: LayoutGeneration): CompletableFuture[ReductionRun] =
     attempt(CompletableFuture.completedFuture(generation))

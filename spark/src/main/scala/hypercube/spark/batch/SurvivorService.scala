@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture
 import scala.util.{Failure, Success, Try}
 
 import hypercube.core.report.{JoinException, JoinReport}
-import hypercube.spark.driver.{QueryListener, RequestHandler}
+import hypercube.spark.driver.{LayoutBudget, QueryListener, RequestHandler}
 import hypercube.spark.executor._
 
 /**
@@ -17,21 +17,25 @@ import hypercube.spark.executor._
 private final class SurvivorService(val reduction: Reduction, first: ReductionRun, columns: Seq[Array[Int]])
     extends RequestHandler {
   private var latest: Option[CompletableFuture[ReductionRun]] = Some(CompletableFuture.completedFuture(first))
-  private var losses = 0
+  private var budget = new LayoutBudget
   private var listener: Option[QueryListener] = None
   private var noted = Vector.empty[JoinReport.Event]
 
   def events: Seq[JoinReport.Event] = synchronized(noted)
 
   /** Rows that tasks fetch outside the estimate are counted for this listener. */
-  def reportTo(query: QueryListener): Unit = synchronized { listener = Some(query) }
+  def reportTo(query: QueryListener): Unit = synchronized {
+    listener = Some(query)
+    budget = query.layouts
+    reduction.tellTo(budget)
+  }
 
   /** It forgets the listener too, which may refer to the plan whose end frees this service. */
   def release(): Unit = {
     synchronized {
       latest = None
       listener = None
-      losses = 0
+      budget = new LayoutBudget
     }
     reduction.release()
   }
@@ -60,21 +64,17 @@ private final class SurvivorService(val reduction: Reduction, first: ReductionRu
   private def locate(): Option[ReductionRun] = synchronized {
     latest.filter(_.isDone).map(run => Try(run.join())) match {
       case Some(Success(run)) if !run.generation.isLost => Some(checked(run))
-      case Some(Failure(cause)) if !Reduction.isLoss(cause) || losses >= SurvivorService.MostLosses =>
+      case Some(Failure(cause)) if !Reduction.isLoss(cause) =>
         val reason = s"The query's rows were lost, and could not be found again: ${cause.getCause.getMessage}"
         throw new JoinException(JoinException.Code.WORKERS_LOST, s"$reason. Run the query again.")
-      case Some(Success(_)) if losses >= SurvivorService.MostLosses =>
-        val reason = s"The query's rows were lost ${losses + 1} times, or could not be fetched. Run the query again."
-        throw new JoinException(JoinException.Code.WORKERS_LOST, reason)
       case None if latest.isDefined => None
       case lost =>
         if (lost.isDefined) {
-          losses += 1
           noted :+= new JoinReport.Event(
             System.currentTimeMillis,
             "The layout was lost, and the query is reduced again")
         }
-        latest = Some(reduction.run())
+        latest = Some(reduction.run(budget))
         None
     }
   }
@@ -95,7 +95,6 @@ private final class SurvivorService(val reduction: Reduction, first: ReductionRu
 }
 
 private object SurvivorService {
-  private val MostLosses = 8
 
   /** The first query to use a generation accounts for it. */
   def reportLayout(generation: LayoutGeneration, query: QueryListener): Option[LayoutCost] =

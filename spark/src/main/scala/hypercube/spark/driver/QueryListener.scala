@@ -8,6 +8,9 @@ trait QueryListener {
   /** Is charged for rows before they move. A round's are charged when it is announced. */
   private[spark] def limit: RowLimit
 
+  /** Is asked before the query uses a building of a layout. */
+  private[spark] def layouts: LayoutBudget
+
   /** Returns when the query's first estimate has been told, so that rows may move. */
   def awaitEstimate(session: SparkSession): Unit
 

@@ -3,7 +3,7 @@ package hypercube.spark.driver
 import java.util.Optional
 import java.util.concurrent.atomic.AtomicReference
 
-import hypercube.core.report.{LayoutEstimate, ReductionFigures, ReductionReport, ScanEstimate}
+import hypercube.core.report.{ReductionFigures, ReductionReport, ScanEstimate}
 
 /**
  * How far one reduction has come, and what it has told in advance. One thread writes it, and any may read it.
@@ -24,11 +24,7 @@ final class ReductionProgress {
   /** None unless the query reads the survivors. */
   def scans: Seq[ScanEstimate] = survivors
 
-  /** @param layout None while it is still being chosen */
-  private[spark] def awaitingLayout(layout: Option[LayoutEstimate]): Unit = {
-    layout.foreach(cost => told = new ReductionReport(Optional.of(cost), told.ceilings, told.measured))
-    current = Some("awaiting layout")
-  }
+  private[spark] def awaitingLayout(): Unit = current = Some("awaiting layout")
 
   private[spark] def reducing(ceilings: ReductionFigures): Unit = {
     told = new ReductionReport(told.layout, Optional.of(ceilings), told.measured)
