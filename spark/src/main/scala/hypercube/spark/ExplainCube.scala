@@ -110,10 +110,11 @@ private object ExplainCube extends SparkStrategy {
     visit(optimised)
     val first =
       PreparedJoins.preparable(optimised).flatMap(joins => outcomes.get(joins.block).map(joins.block -> _)).toMap
-    val rest = QueryScopes.of(session.sparkContext).inQuery { scope =>
-      new ShuffleBound(session, first.transform((_, outcome) => outcome.left.toOption)).of(optimised, scope)
+    val (rest, after) = QueryScopes.of(session.sparkContext).inQuery { scope =>
+      val bound = new ShuffleBound(session, first.transform((_, outcome) => outcome.left.toOption))
+      (bound.of(optimised, scope), if (ShuffleBound.hasJoin(optimised)) bound.afterJoins(optimised, scope) else 0L)
     }
     val bound = rest.map(rows => QueryEstimate.capped(rows + first.values.flatMap(_.toOption).map(_.rows).sum))
-    new QueryEstimate(blocks.result().asJava, fallbacks.result().distinct.asJava, scans.asJava, bound.toJavaPrimitive)
+    new QueryEstimate(blocks.result().asJava, fallbacks.result().distinct.asJava, scans.asJava, bound.toJavaPrimitive, after)
   }
 }

@@ -27,7 +27,9 @@ private object FirstEstimates {
           val conf = HypercubeSettings.tuning(session.sessionState.conf)
           def mayReduce(plan: LogicalPlan) = stats.mayReduce && QueryReducer.mayReduce(session, conf, plan)
           QueryStatsRegistry.aside(session) {
-            new ShuffleBound(session, estimated, stats.reductionOf, mayReduce).of(query.optimizedPlan, scope)
+            val bound = new ShuffleBound(session, estimated, stats.reductionOf, mayReduce)
+            stats.addRowsAfterJoins(bound.afterJoins(query.optimizedPlan, scope))
+            bound.of(query.optimizedPlan, scope)
           }
         }(stats.tell())
     }

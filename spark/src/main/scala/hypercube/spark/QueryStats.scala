@@ -28,6 +28,7 @@ final class QueryStats private[spark] (
   private var fallbacks = Vector.empty[String]
   private val exchangeRows = mutable.Map.empty[Int, Long]
   private val chargedShuffles = mutable.Set.empty[Int]
+  private var rowsAfterJoins = 0L
   private var movedRows = 0L
   private val layoutBudget = new LayoutBudget
   private var layoutRows = 0L
@@ -124,6 +125,8 @@ final class QueryStats private[spark] (
     onEstimate.accept(estimate)
   }
 
+  private[spark] def addRowsAfterJoins(bound: Long): Unit = synchronized(rowsAfterJoins += bound)
+
   /** Notes what will run for a plan whose reduction is over, which may be the plan itself. */
   private[spark] def reduced(written: LogicalPlan, decided: LogicalPlan): Unit =
     if (ledger.isDefined) synchronized(reducedPlans(written) = decided)
@@ -158,10 +161,10 @@ final class QueryStats private[spark] (
   private def reductionPhase: Option[String] = synchronized(reductions).flatMap(_.phase).lastOption
 
   private def estimate: QueryEstimate = {
-    val (followed, left) = synchronized((rounds, fallbacks))
+    val (followed, left, after) = synchronized((rounds, fallbacks, rowsAfterJoins))
     val blocks = followed.flatMap(round => round.estimate.map(round -> _))
     val rows = blocks.toMap.transform((_, block) => block.rows)
     val bound = ledger.flatMap(_.beyond(rows)).map(_ + rows.values.sum)
-    new QueryEstimate(blocks.map(_._2).asJava, left.asJava, scans.asJava, bound.toJavaPrimitive)
+    new QueryEstimate(blocks.map(_._2).asJava, left.asJava, scans.asJava, bound.toJavaPrimitive, after)
   }
 }

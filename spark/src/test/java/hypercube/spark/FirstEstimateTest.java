@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.report.QueryEstimate;
 import hypercube.spark.fuzz.Snapshots;
 import hypercube.testing.KnownIssue;
 import java.util.Map;
@@ -135,10 +136,19 @@ class FirstEstimateTest {
         }
     }
 
-    @Test
-    @KnownIssue(name = "sort-outside-estimate", failsWith = FirstEstimate.BROKEN)
-    void whenTheJoinsOutputIsSorted() {
-        assertKept("SELECT a.id, b.id FROM t a JOIN t b ON b.src = a.dst ORDER BY a.cents + b.cents");
+    @ParameterizedTest
+    @ValueSource(strings = {"a.id, b.id %s ORDER BY a.cents + b.cents", "a.id, b.id, count(*) %s GROUP BY ALL", "rank() OVER (PARTITION BY a.id ORDER BY b.id) %s"})
+    void theRowsThatMoveAfterTheLastJoinHaveABoundOfTheirOwn(String query) {
+        var sql = "SELECT " + query.formatted("FROM t a JOIN t b ON b.src = a.dst");
+        var told = new CopyOnWriteArrayList<QueryEstimate>();
+        try (var watch = Hypercube.watch(spark, told::add)) {
+            spark.sql(sql).collectAsList();
+            long moved = watch.report().otherRows();
+            long most = told.get(0).rowsAfterJoins();
+            assertTrue(moved <= most && most <= 10 * moved, "%,d rows moved, and %,d were told".formatted(moved, most));
+            assertEquals(watch.report().shuffledRows(), told.get(0).rows());
+            assertEquals(most, Hypercube.explain(spark.sql(sql)).rowsAfterJoins());
+        }
     }
 
     @ParameterizedTest

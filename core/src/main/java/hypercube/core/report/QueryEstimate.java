@@ -15,14 +15,15 @@ import java.util.function.ToLongFunction;
  * @param fallbacks each join that is left to Spark, and why
  * @param scans none unless the query has been reduced
  * @param bound for the whole query, unless these blocks are all that will move rows for its joins
+ * @param rowsAfterJoins a bound on the rows that feed no join, such as those of a last grouping or sort
  */
 public record QueryEstimate(
-        List<JoinEstimate> blocks, List<String> fallbacks, List<ScanEstimate> scans, OptionalLong bound) {
+        List<JoinEstimate> blocks, List<String> fallbacks, List<ScanEstimate> scans, OptionalLong bound, long rowsAfterJoins) {
     /** No query could move this many rows, and the figures of thousands of queries can still be added up. */
     private static final long MOST_ROWS = 1_000_000_000_000_000L;
 
     public QueryEstimate(List<JoinEstimate> blocks, List<String> fallbacks, List<ScanEstimate> scans) {
-        this(blocks, fallbacks, scans, OptionalLong.empty());
+        this(blocks, fallbacks, scans, OptionalLong.empty(), 0);
     }
 
     /** A bound as it is told. It may be infinite. */
@@ -51,6 +52,7 @@ public record QueryEstimate(
         fields.put("shares", largest.map(JoinEstimate::shares).orElse(Map.of()));
         fields.put("estimated_rows", rows());
         fields.put("is_bound", isBound());
+        fields.put("most_rows_after_joins", rowsAfterJoins);
         fields.put("estimated_worker_rows_max", sum(JoinEstimate::workerRowsMax));
         fields.put("textbook_rows", sum(JoinEstimate::textbookRows));
         fields.put("survey_bytes", sum(JoinEstimate::surveyBytes));
@@ -81,6 +83,10 @@ public record QueryEstimate(
                     "Estimate in all: %,d rows shuffled, by %d blocks of joins\n".formatted(rows(), blocks.size()));
         }
         blocks.forEach(block -> paragraphs.add(block.text()));
+        // A smaller figure is within the slack of the joins' own.
+        if (2 * rowsAfterJoins > rows()) {
+            paragraphs.add("After the joins: at most %,d more rows move to be grouped, sorted or gathered\n".formatted(rowsAfterJoins));
+        }
         fallbacks.forEach(join -> paragraphs.add("Left to Spark: " + join + "\n"));
         return paragraphs.isEmpty() ? "The query has no join.\n" : String.join("\n", paragraphs);
     }

@@ -5,6 +5,7 @@ import scala.jdk.OptionConverters._
 import scala.util.control.NonFatal
 
 import hypercube.core.plan.GridPlanner
+import hypercube.core.report.QueryEstimate
 import hypercube.spark.batch.{ReducedJoin, SingleCellBlock, SurvivorScan}
 import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeSettings}
 import hypercube.spark.estimate.OutputBound.times
@@ -17,6 +18,7 @@ import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.execution.datasources.WriteFiles
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.internal.SQLConf
 import org.slf4j.LoggerFactory
@@ -42,7 +44,7 @@ private[spark] final class ShuffleBound(
   private val counts = new InputCounts(session)
   private val outputs = new OutputBound(session, counts, countsFilters = true)
   private val unvisited = mutable.Map.from(estimated)
-  private val stored = mutable.Set.empty[(AnyRef, Boolean)]
+  private val stored = mutable.Set.empty[(AnyRef, Boolean, Boolean)]
   private val workers = HypercubeSettings.tuning(sql).workers
 
   /** For given workers, the bound should not depend on how many executors happen to be there. */
@@ -53,12 +55,16 @@ private[spark] final class ShuffleBound(
     workers.toJavaPrimitive,
     runtime.scheduler.executors.size.max(1))
 
-  /**
-   * None if nothing else will move for a join. Counting reads and plans what the query itself may never reach, so no failure
-   * of it is the query's, unless the query has been stopped.
-   */
-  def of(optimised: LogicalPlan, scope: QueryScope): Option[Double] =
-    try QueryScopes.of(session.sparkContext).apart(_ => ofPart(optimised, Place()).reduceOption(_ + _))
+  /** None if nothing else will move for a join. */
+  def of(optimised: LogicalPlan, scope: QueryScope): Option[Double] = ofQuery(optimised, Place(), scope)
+
+  /** The rows that feed no join, such as those that are grouped or sorted after the last one. */
+  def afterJoins(optimised: LogicalPlan, scope: QueryScope): Long =
+    QueryEstimate.capped(ofQuery(optimised, Place(isAfterJoins = true), scope).getOrElse(0.0))
+
+  /** Counting reads and plans what the query may never reach, so no failure of it is the query's, unless that has been stopped. */
+  private def ofQuery(optimised: LogicalPlan, place: Place, scope: QueryScope): Option[Double] =
+    try QueryScopes.of(session.sparkContext).apart(_ => ofPart(optimised, place).reduceOption(_ + _))
     catch {
       case NonFatal(failure) =>
         scope.failIfStopped()
@@ -74,6 +80,7 @@ private[spark] final class ShuffleBound(
   private def moved(plan: LogicalPlan, place: Place): Seq[Double] =
     Option.when(place.mayBeReduced)(plan).flatMap(reduced) match {
       case Some(decided) => moved(decided, place.copy(mayBeReduced = false))
+      case None if place.isAfterJoins && isAJoin(plan) => Nil
       case None =>
         val below = place.copy(feedsAJoin = place.feedsAJoin || plan.isInstanceOf[Join])
         subqueriesOf(plan).flatMap(ofPart(_, below)) ++ ofReducing(plan, place) ++ ofOperator(plan, below)
@@ -81,21 +88,23 @@ private[spark] final class ShuffleBound(
 
   private def ofOperator(plan: LogicalPlan, place: Place): Seq[Double] = {
     def ofChildren = plan.children.flatMap(moved(_, place))
+    def isFirstReader(rows: AnyRef) = stored.add((rows, place.feedsAJoin, place.isAfterJoins))
     plan match {
       case cube: CubeJoin => ofBlock(cube, place.copy(feedsAJoin = true))
+      case _: BroadcastJoins if place.isAfterJoins => ofChildren
       case joins: BroadcastJoins =>
         val own = Option.when(unvisited.remove(joins.block).isEmpty)(new BroadcastExecution(session, joins.block))
         val onAGrid = if (place.mayBeReduced && place.feedsAJoin) ofBlock(joins.block.onAGrid, place) else Nil
         ofChildren ++ own.map(_.estimate.rows.toDouble) ++ onAGrid
       case join: Join if BroadcastInput.isCopiedBy(join) => ofChildren
       case join: Join => ofChildren :+ ofSparksJoin(join, place)
-      case loop: UnionLoop if place.feedsAJoin || hasJoin(loop) => ofRecursion(loop, place.copy(feedsAJoin = true))
-      case Materialized(_, shared) if stored.add(shared -> place.feedsAJoin) =>
-        ofPart(shared.optimised, place) ++ Option.when(place.feedsAJoin)(rows(plan, place))
-      case cached @ InMemoryRelation(_, cache, _) if isUnfilled(cached) && stored.add(cache -> place.feedsAJoin) =>
+      case loop: UnionLoop if place.counts || hasJoin(loop) => ofRecursion(loop, place.copy(feedsAJoin = true))
+      case Materialized(_, shared) if isFirstReader(shared) =>
+        ofPart(shared.optimised, place) ++ Option.when(place.counts)(rows(plan, place))
+      case cached @ InMemoryRelation(_, cache, _) if isUnfilled(cached) && isFirstReader(cache) =>
         ofPart(session.sessionState.optimizer.execute(cache.logicalPlan), place)
-      case scan: SurvivorScan => Option.when(place.feedsAJoin && !place.isInACell)(scan.count.toDouble).toSeq
-      case _ if !place.feedsAJoin || plan.children.isEmpty => ofChildren
+      case scan: SurvivorScan => Option.when(place.counts && !place.isInACell)(scan.count.toDouble).toSeq
+      case _ if !place.counts || plan.children.isEmpty => ofChildren
       case _ => ofChildren ++ ofExchange(plan, place)
     }
   }
@@ -108,8 +117,10 @@ private[spark] final class ShuffleBound(
       case _: Project | _: Filter | _: Union | _: Generate | _: Expand | _: LocalLimit | _: Sample => None
       case _: OptimizerBarrier | _: BroadcastInput | _: CollectMetrics | _: BaseEvalPython => None
       case _: SerializeFromObject | _: DeserializeToObject | _: MapElements | _: MapPartitions | _: TypedFilter => None
-      case Repartition(_, false, _) | Sort(_, false, _, _) => None
-      case _: Aggregate | _: Window | _: WindowGroupLimit | _: GlobalLimit if isInOneTask => None
+      case _: Command | _: WriteFiles | Sort(_, false, _, _) => None
+      // Only a block's output passes through a shuffle before it is coalesced.
+      case Repartition(_, false, child) => Option.when(child.exists(_.isInstanceOf[CubeJoin]))(input)
+      case _: Aggregate | _: Window | _: WindowGroupLimit | _: GlobalLimit | _: Sort if isInOneTask => None
       case Aggregate(grouping, columns, child, _) =>
         val isDistinct = columns.exists(_.exists(PartialFunction.cond(_) { case call: AggregateExpression =>
           call.isDistinct
@@ -124,7 +135,7 @@ private[spark] final class ShuffleBound(
 
   /** A reduction may gather a table's rows, with a reserve. It stores a computed input and lays it out by each of its keys. */
   private def ofReducing(plan: LogicalPlan, place: Place): Option[Double] =
-    Option.when(place.mayBeReduced && place.feedsAJoin)(plan).collect {
+    Option.when(place.mayBeReduced && place.counts)(plan).collect {
       case table: LeafNode if TableSnapshot.of(table).isDefined => 2 * rows(table, place)
       case _: LeafNode | _: GlobalLimit if !plan.isInstanceOf[CubeJoin] =>
         rows(plan, place) * (2 + 2 * plan.output.size)
@@ -233,8 +244,8 @@ private[spark] final class ShuffleBound(
 
   private def rows(plan: LogicalPlan, place: Place): Double = boundOf(place).rows(plan)
 
-  /** A query is reduced so as not to scan its tables. */
-  private def boundOf(place: Place): OutputBound = if (place.mayBeReduced) outputs.ofTables else outputs
+  /** A query is reduced so as not to scan its tables. Nor is a scan worth it for each query that groups its joins' rows. */
+  private def boundOf(place: Place): OutputBound = if (place.mayBeReduced || place.isAfterJoins) outputs.ofTables else outputs
 }
 
 private[spark] object ShuffleBound {
@@ -244,12 +255,23 @@ private[spark] object ShuffleBound {
    * Where an operator stands in its query.
    *
    * @param isInACell whether a single cell's estimate has the survivors that are read here
+   * @param isAfterJoins whether the rows that feed no join are being bounded, in place of those that feed one
    */
   private final case class Place(
       feedsAJoin: Boolean = false,
       mayBeReduced: Boolean = false,
       isInACell: Boolean = false,
-      isInARecursion: Boolean = false)
+      isInARecursion: Boolean = false,
+      isAfterJoins: Boolean = false) {
+
+    /** Whether the rows that move here are in the figure. */
+    def counts: Boolean = feedsAJoin || isAfterJoins
+  }
+
+  private def isAJoin(plan: LogicalPlan): Boolean = plan match {
+    case loop: UnionLoop => hasJoin(loop)
+    case _ => plan.isInstanceOf[Join] || plan.isInstanceOf[CubeJoin]
+  }
 
   def hasJoin(plan: LogicalPlan): Boolean = plan.collectWithSubqueries { case node => node }.exists {
     case Materialized(_, shared) => hasJoin(shared.optimised)
