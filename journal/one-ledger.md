@@ -34,6 +34,9 @@ and the best such order is taken. Degrees pass through projections, unions and j
 A block whose inputs raise an error while it is prepared is replaced, in the bound, by the plan that will run instead. A query that has to compute something before it can be reduced, such as
 a scalar subquery or a list of `VALUES`, is bounded before that, by its whole tables.
 
+Counting never fails a query. It reads rows that the query may never reach, so a count that raises an error is done without, and any other failure makes the bound 10^15.
+Rows that feed no join have [a bound of their own](bug-sort-outside-estimate.md), and so has [a layout](bug-layout-outside-estimate.md).
+
 **It is enforced** by `StatementLedger`. A block holds itself to 1.5 times its own estimate, so it is charged that much when it is announced. An exchange that one of Spark's joins reads is charged when it has been counted, before it is
 fetched. A step that would pass 1.5 times the first estimate fails with `SLACK_EXHAUSTED`. The bound is sound for the cluster as it was, so that takes a cluster that has grown meanwhile.
 

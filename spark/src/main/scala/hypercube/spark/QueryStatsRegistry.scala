@@ -4,11 +4,14 @@ import java.util.{UUID, WeakHashMap}
 import java.util.concurrent.ConcurrentHashMap
 import java.util.function.Consumer
 
+import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.report.QueryEstimate
 import hypercube.spark.driver.{QueryListener, RowLimit}
 import hypercube.spark.estimate.QueryLedger
+import org.apache.spark.{SparkContext, Success}
+import org.apache.spark.scheduler.{SparkListener, SparkListenerStageCompleted, SparkListenerStageSubmitted, SparkListenerTaskEnd}
 import org.apache.spark.sql.{SparkSession, classic}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{CollectLimitExec, SQLExecution, SparkPlan, TakeOrderedAndProjectExec}
@@ -30,6 +33,25 @@ private object QueryStatsRegistry {
   /** Each session's last few, newest first, under their property or their execution. */
   private val recent = new WeakHashMap[SparkSession, List[(String, QueryStats)]]
 
+  private val heard = new WeakHashMap[SparkContext, Unit]().asScala
+
+  /** Spark's own figures have each shuffle once. This adds what tasks had fetched of it when they failed. */
+  private final class FailedFetches extends SparkListener {
+    private val watchOfStage = mutable.Map.empty[Int, String]
+
+    override def onStageSubmitted(stage: SparkListenerStageSubmitted): Unit =
+      for (properties <- Option(stage.properties); id <- Option(properties.getProperty(Property))) {
+        watchOfStage(stage.stageInfo.stageId) = id
+      }
+
+    override def onTaskEnd(task: SparkListenerTaskEnd): Unit = for {
+      metrics <- Option(task.taskMetrics) if task.reason != Success
+      watch <- watchOfStage.get(task.stageId).flatMap(open.get)
+    } watch.listener.sent(0, metrics.shuffleReadMetrics.remoteBytesRead)
+
+    override def onStageCompleted(stage: SparkListenerStageCompleted): Unit = watchOfStage -= stage.stageInfo.stageId
+  }
+
   def watch(
       session: SparkSession,
       onEstimate: Consumer[QueryEstimate],
@@ -44,6 +66,7 @@ private object QueryStatsRegistry {
         limit,
         Option.unless(isAside)(new QueryLedger(context)),
         isAside)
+    if (synchronized(heard.put(context, ()).isEmpty)) new SparkSchedulerState(context).listenApart(new FailedFetches)
     open(id) = watch
     context.setLocalProperty(Property, id)
     watch

@@ -28,10 +28,12 @@ import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.hypercube.ReplicatedRdd;
 import org.apache.spark.sql.hypercube.SparkSchedulerState;
+import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.storage.BlockId;
 import org.apache.spark.storage.BlockManagerId;
@@ -210,7 +212,6 @@ class ChangingExecutorsTest {
 
     /** The rows of a LIMIT that is laid out are stored on a second executor. */
     @Test
-    @KnownIssue(name = "traffic-not-counted", failsWith = "bytes are reported")
     void networkBytesCountTheCopiesOfStoredRows() {
         int textBytes = 20_000;
         var sql = """
@@ -223,6 +224,23 @@ class ChangingExecutorsTest {
         assertTrue(
                 reported >= copiedBytes,
                 "%,d bytes are reported, and copies alone had %,d".formatted(reported, copiedBytes));
+    }
+
+    /** Each of the first two attempts at a task fails on its first group, by when it has fetched all its rows. */
+    @Test
+    void networkBytesCountWhatFailedTasksHadFetched() throws Exception {
+        UDF1<Long, Long> failsTwice = rows -> {
+            if (TaskContext.get().attemptNumber() < 2) throw new IllegalStateException("Try again");
+            return rows;
+        };
+        spark.udf().register("fails_twice", failsTwice, DataTypes.LongType);
+        var sql = "SELECT max(%s(n)) FROM (SELECT count(*) AS n FROM range(0, 60000, 1, 12) GROUP BY md5(string(id)))";
+        long calm = Outcome.of(spark, sql.formatted("abs")).report().networkBytes();
+
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            spark.sql(sql.formatted("fails_twice")).collectAsList();
+            Eventually.holds("they are counted", () -> watch.report().networkBytes() > 1.25 * calm);
+        }
     }
 
     /** One row on each of these executors, in a table that is taken to be large. */

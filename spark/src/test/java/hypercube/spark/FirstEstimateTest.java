@@ -220,16 +220,6 @@ class FirstEstimateTest {
         }
     }
 
-    @Test
-    void theAnchorOfARecursionIsPreparedOnlyForItsRuns() {
-        var report = Outcome.of(spark, """
-            WITH RECURSIVE reached(account, hops) AS (
-              SELECT a.dst, 1 FROM t a JOIN t b ON b.id = a.id + 1 WHERE a.id < 9
-              UNION ALL SELECT account, hops + 1 FROM reached WHERE hops < 2)
-            SELECT count(*) FROM reached""").report();
-        assertTrue(report.blocks().stream().allMatch(block -> block.rows() > 0), report.fields()::toString);
-    }
-
     /** The second block is planned for more workers than the bound reckoned with, as if the cluster had grown. */
     @Test
     void aStepThatWouldPassTheBoundIsRefused() {

@@ -58,7 +58,7 @@ private final class InputPassRunner(
   }
   private val settings = SessionSettings.of(session)
   private var keyFilters = Vector.empty[AppliedKeyFilter]
-  private var received = 0L
+  private var received, filterBytes = 0L
 
   /** Every split of every source. */
   val scan: RDD[ColumnarRows] = new InputPassRunner.AllSplits(runtime.context, opened.map(_.scan), lease)
@@ -79,12 +79,17 @@ private final class InputPassRunner(
       if (filter.bytes <= InputPassRunner.InlineBytes) Left(filter) else Right(runtime.context.broadcast(filter))
     for (broadcast <- shipped) lease.onRelease(broadcast.unpersist())
     keyFilters :+= AppliedKeyFilter(atom, column, shipped)
+    filterBytes += filter.bytes
   }
 
   override def bytesReceived: Long = received
 
   /** The rows of inputs that were stored on a second executor. */
   def copiedRows: Long = opened.map(_.scan).collect { case stored: ReplicatedRdd[_] => stored.copiedRows }.sum
+
+  /** Those copies, and the key filters that each executor has been sent. */
+  def sentBytes: Long = opened.map(_.scan).collect { case stored: ReplicatedRdd[_] => stored.copiedBytes }.sum +
+    (if (runtime.context.isLocal) 0 else filterBytes * runtime.scheduler.executors.size)
 
   def scanTask(pass: ScanPass[_ <: AnyRef]): ScanTaskDescriptor =
     ScanTaskDescriptor(round, block.query, sourceScans, keyFilters, pass, settings)

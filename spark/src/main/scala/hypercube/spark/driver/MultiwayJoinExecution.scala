@@ -86,6 +86,7 @@ private[spark] final class MultiwayJoinExecution(
     lease.onRelease(leaveQueues())
     val ready = map(inTurn(place, listener), Some(ticket))
     inputs.release()
+    listener.sent(0, inputs.sentBytes)
     listener.announce()
     ready.fold[() => RDD[InternalRow]] {
       place.leave()

@@ -43,6 +43,7 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan) {
         stored = Some(scopes.inQuery(scope =>
           scopes.apart(_ => ReplicatedRdd.of(listener.limit.chargedForStoring(chunks), scope.onDiscard)(_.size))))
         listener.moved(stored.get.copiedRows)
+        listener.sent(0, stored.get.copiedBytes)
       }
       stored.get
     } finally storing.unlock()

@@ -31,6 +31,9 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
   /** How many rows were sent to a second executor. */
   def copiedRows: Long = stored.filter(_.isCopied).map(_.rows).sum
 
+  /** What those rows take where they are stored. */
+  def copiedBytes: Long = stored.filter(_.isCopied).map(_.bytes).sum
+
   /** Whether there was no second executor for some partition. In local mode there is no executor to lose. */
   def lacksACopy: Boolean = !context.isLocal && !stored.forall(_.isCopied)
 
