@@ -210,6 +210,14 @@ class ChangingExecutorsTest {
         FirstEstimate.of(spark, sql, () -> {}).assertKept();
     }
 
+    /** Spark cannot sort and merge such a join, so it broadcasts the subquery's rows however many they are. */
+    @Test
+    void theBoundCoversTheBroadcastOfACorrelatedScalarSubquery() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", -1);
+        var sql = "SELECT (SELECT b.id + 1 FROM range(20000) b WHERE b.id = a.id) FROM range(3) a";
+        FirstEstimate.of(spark, sql, () -> {}).assertKept();
+    }
+
     /** The rows of a LIMIT that is laid out are stored on a second executor. */
     @Test
     void networkBytesCountTheCopiesOfStoredRows() {

@@ -12,9 +12,10 @@ import hypercube.spark.estimate.OutputBound.times
 import hypercube.spark.recognise._
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
-import org.apache.spark.sql.catalyst.expressions.{DynamicPruningSubquery, IntegerLiteral, SubqueryExpression}
+import org.apache.spark.sql.catalyst.expressions.{DynamicPruningSubquery, IntegerLiteral, RowOrdering, SubqueryExpression}
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, JoinSelectionHelper}
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
+import org.apache.spark.sql.catalyst.plans.LeftSingle
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
@@ -200,12 +201,15 @@ private[spark] final class ShuffleBound(
           if !isHinted && hashJoinSupported(leftKeys, rightKeys) =>
         val chosen =
           getBroadcastBuildSide(join, hintOnly = false, sql).map(side => join.children(if (side == BuildLeft) 0 else 1))
+        // A join that cannot be sorted and merged ends as a nested loop, which broadcasts an input of any size.
+        val mayLoop = join.joinType == LeftSingle || !RowOrdering.isOrderable(leftKeys)
         def mayBeSent(side: LogicalPlan) =
           if (isFixed(side)) canBroadcastBySize(side, sql) || mayTurnOutSmall(side) else broadcastBytes >= 0
+        def sent = if (mayLoop) join.children else buildable.filter(mayBeSent)
         chosen
           .filter(isFixed)
           .fold {
-            join.children.map(of).sum + broadcastCopies * buildable.filter(mayBeSent).map(of).maxOption.getOrElse(0.0)
+            join.children.map(of).sum + broadcastCopies * sent.map(of).maxOption.getOrElse(0.0)
           }(broadcastCopies * of(_))
       case _ => 2 * join.children.map(of).sum + broadcastCopies * join.children.map(of).max
     }
