@@ -38,7 +38,9 @@ Counting never fails a query. It reads rows that the query may never reach, so a
 Rows that feed no join have [a bound of their own](bug-sort-outside-estimate.md), and so has [a layout](bug-layout-outside-estimate.md).
 
 **It is enforced** by `StatementLedger`. A block holds itself to 1.5 times its own estimate, so it is charged that much when it is announced. An exchange that one of Spark's joins reads is charged when it has been counted, before it is
-fetched. A step that would pass 1.5 times the first estimate fails with `SLACK_EXHAUSTED`. The bound is sound for the cluster as it was, so that takes a cluster that has grown meanwhile.
+fetched. The bound is made for the cluster as it was. If that has grown meanwhile, a step that would pass 1.5 times the first estimate fails with `SLACK_EXHAUSTED`.
+On any other cluster such a step could only mean a mistake in the bound, and the query goes on. At first it failed there too, and we found two such mistakes: a correlated scalar subquery
+that Spark broadcasts whatever its size, and the shuffle that we put below a join for a later sort. A third would make an ordinary query impossible to run, so it is left to the fuzzers, which reject a bound that is passed.
 
 **An analyst's limit is another account,** which [is charged only for counted rows](bug-row-limit-bypassed.md). So a loose bound refuses nobody.
 

@@ -28,6 +28,7 @@ private object FirstEstimates {
           def mayReduce(plan: LogicalPlan) = stats.mayReduce && QueryReducer.mayReduce(session, conf, plan)
           QueryStatsRegistry.aside(session) {
             val bound = new ShuffleBound(session, estimated, stats.reductionOf, mayReduce)
+            ledger.open(execution).reckonsWith(bound.copies)
             stats.addRowsAfterJoins(bound.afterJoins(query.optimizedPlan, scope))
             bound.of(query.optimizedPlan, scope)
           }

@@ -17,6 +17,7 @@ import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{CollectLimitExec, SQLExecution, SparkPlan, TakeOrderedAndProjectExec}
 import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, QueryStageExec, ShuffleQueryStageExec}
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
+import org.apache.spark.sql.execution.exchange.ENSURE_REQUIREMENTS
 import org.apache.spark.sql.execution.joins.BaseJoinExec
 import org.apache.spark.sql.hypercube.SparkSchedulerState
 
@@ -117,8 +118,9 @@ private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan
   override def apply(plan: SparkPlan): SparkPlan = {
     def executors = new SparkSchedulerState(session.sparkContext).executors.size.max(1)
     def rows(stage: QueryStageExec) = stage.getRuntimeStatistics.rowCount.fold(0L)(_.toLong)
-    def isJoined(stage: QueryStageExec) =
-      plan.exists(step => step.isInstanceOf[BaseJoinExec] && step.exists(_ eq stage))
+    // What is shuffled so that a later sort can read it twice may lie below a join, and does not move for that join.
+    def isJoined(stage: ShuffleQueryStageExec) =
+      stage.shuffle.shuffleOrigin == ENSURE_REQUIREMENTS && stage.shuffle.numPartitions > 1 && plan.exists(step => step.isInstanceOf[BaseJoinExec] && step.exists(_ eq stage))
     // A stage that only scans may run, and fail, while the estimate is made. Filling a cache takes a lock that planning needs.
     val mustWait = plan.exists {
       case _: QueryStageExec | _: TakeOrderedAndProjectExec | _: CollectLimitExec | _: InMemoryTableScanExec => true

@@ -196,6 +196,18 @@ class FirstEstimateTest {
         assertEquals(run.outcome().report().otherRows(), run.rows());
     }
 
+    /** The block's rows are shuffled below the broadcast join, so that the sort can read them twice. */
+    @Test
+    void theShuffleForALaterSortIsNotChargedToTheJoins() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10m");
+        spark.conf().set("spark.hypercube.workers", 1);
+        var sql = """
+            SELECT a.id, b.id, w.id FROM t a JOIN t b ON b.src = a.dst LEFT JOIN range(3) w ON w.id = a.id + b.id
+            ORDER BY a.cents + b.cents""";
+        var report = FirstEstimate.of(spark, sql, () -> spark.conf().set("spark.hypercube.workers", 2)).outcome().report();
+        assertTrue(report.otherRows() <= report.estimate().rowsAfterJoins(), report.fields()::toString);
+    }
+
     @Test
     void aRangeOfWhichOnlyTheStartIsReadIsNotCounted() {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10m");

@@ -8,6 +8,7 @@ import scala.util.Try
 import hypercube.core.report.{QueryEstimate, RetryBudgetExhaustedException}
 import hypercube.spark.driver.JoinProgress
 import org.apache.spark.SparkContext
+import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.SQLExecution
 
 /** The first estimates of what one watch follows: a query, or each statement of a script. */
@@ -33,6 +34,7 @@ private[spark] final class StatementLedger {
   private val estimating = new ReentrantLock
   @volatile private var told: Option[Try[Unit]] = None
   private var bound: Option[Long] = None
+  @volatile private var reckoned: Option[MostCopies] = None
   private var rounds = Vector.empty[JoinProgress]
   private val exchangeRows = mutable.Map.empty[Int, Long]
 
@@ -58,6 +60,9 @@ private[spark] final class StatementLedger {
     } finally estimating.unlock()
   }
 
+  /** Notes the cluster that the bound holds for. */
+  def reckonsWith(copies: MostCopies): Unit = reckoned = Some(copies)
+
   def follow(round: JoinProgress): Unit = synchronized(rounds :+= round)
 
   /** One of Spark's joins is about to read so many rows of this exchange. */
@@ -66,17 +71,23 @@ private[spark] final class StatementLedger {
     enforce()
   }
 
-  /** Each block holds itself to 1.5 times its own estimate, and so is charged that much. */
+  /**
+   * Each block holds itself to 1.5 times its own estimate, and so is charged that much. Only a cluster that has grown is a
+   * reason to refuse. Otherwise the bound would be at fault, and the query could never be answered.
+   */
   def enforce(): Unit = for (most <- synchronized(bound)) {
     val bySpark = synchronized(exchangeRows.values.sum)
-    if (1.5 * estimatedRows + bySpark > 1.5 * most) {
+    if (1.5 * estimatedRows + bySpark > 1.5 * most && hasGrown) {
       throw new RetryBudgetExhaustedException(
-        f"The query's next step could shuffle over 1.5 times its estimate of $most%,d rows")
+        f"The query's next step could shuffle over 1.5 times its estimate of $most%,d rows, since the cluster has grown. Run it again.")
     }
   }
 
   private[estimate] def beyond(blocks: Map[JoinProgress, Long]): Option[Long] =
     synchronized(bound.map(_ - rounds.flatMap(blocks.get).sum))
+
+  private def hasGrown: Boolean =
+    SparkSession.getActiveSession.exists(session => reckoned.exists(MostCopies.of(session).exceed))
 
   private def estimatedRows: Long = synchronized(rounds).flatMap(_.estimate).map(_.rows).sum
 }

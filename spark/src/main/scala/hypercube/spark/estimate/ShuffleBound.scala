@@ -1,10 +1,8 @@
 package hypercube.spark.estimate
 
 import scala.collection.mutable
-import scala.jdk.OptionConverters._
 import scala.util.control.NonFatal
 
-import hypercube.core.plan.GridPlanner
 import hypercube.core.report.QueryEstimate
 import hypercube.spark.batch.{ReducedJoin, SingleCellBlock, SurvivorScan}
 import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeSettings}
@@ -48,13 +46,8 @@ private[spark] final class ShuffleBound(
   private val stored = mutable.Set.empty[(AnyRef, Boolean, Boolean)]
   private val workers = HypercubeSettings.tuning(sql).workers
 
-  /** For given workers, the bound should not depend on how many executors happen to be there. */
-  private val broadcastCopies = BroadcastExecution.copies(runtime).max(workers.fold(0)(_ + 1))
-
-  /** A grid copies a row to each cell at most. On a cluster, its estimate may have a reserve of less than as much again. */
-  private val gridCopies = (if (runtime.context.isLocal) 1 else 2) * GridPlanner.mostCells(
-    workers.toJavaPrimitive,
-    runtime.scheduler.executors.size.max(1))
+  val copies: MostCopies = MostCopies.of(session)
+  private val MostCopies(broadcastCopies, gridCopies) = copies
 
   /** None if nothing else will move for a join. */
   def of(optimised: LogicalPlan, scope: QueryScope): Option[Double] = ofQuery(optimised, Place(), scope)
@@ -119,8 +112,7 @@ private[spark] final class ShuffleBound(
       case _: OptimizerBarrier | _: BroadcastInput | _: CollectMetrics | _: BaseEvalPython => None
       case _: SerializeFromObject | _: DeserializeToObject | _: MapElements | _: MapPartitions | _: TypedFilter => None
       case _: Command | _: WriteFiles | Sort(_, false, _, _) => None
-      // Only a block's output passes through a shuffle before it is coalesced.
-      case Repartition(_, false, child) => Option.when(child.exists(_.isInstanceOf[CubeJoin]))(input)
+      case Repartition(_, false, _) => Some(fetchedBelow(plan, place)).filter(_ > 0)
       case _: Aggregate | _: Window | _: WindowGroupLimit | _: GlobalLimit | _: Sort if isInOneTask => None
       case Aggregate(grouping, columns, child, _) =>
         val isDistinct = columns.exists(_.exists(PartialFunction.cond(_) { case call: AggregateExpression =>
@@ -128,11 +120,17 @@ private[spark] final class ShuffleBound(
         }))
         Some((if (isDistinct) input else 0) + (if (grouping.isEmpty) tasks(child) else input))
       case GlobalLimit(IntegerLiteral(limit), child) => Some(limit * tasks(child))
-      // A sort reads its input for a sample too, and a block's output passes through a shuffle before that.
-      case _: Sort | _: RepartitionOperation => Some(3 * input)
+      // A sort reads its input for a sample too.
+      case _: Sort | _: RepartitionOperation => Some(2 * (input + fetchedBelow(plan, place)))
       case _ => Some(input)
     }
   }
+
+  /** Below a step that reads its input more than once, the rows of blocks and of gathered survivors pass through a shuffle. */
+  private def fetchedBelow(plan: LogicalPlan, place: Place): Double = plan.collect {
+    case cube: CubeJoin => rows(cube, place)
+    case scan: SurvivorScan if scan.isOneTask => scan.count.toDouble
+  }.sum
 
   /** A reduction may gather a table's rows, with a reserve. It stores a computed input and lays it out by each of its keys. */
   private def ofReducing(plan: LogicalPlan, place: Place): Option[Double] =
@@ -211,7 +209,7 @@ private[spark] final class ShuffleBound(
           .fold {
             join.children.map(of).sum + broadcastCopies * sent.map(of).maxOption.getOrElse(0.0)
           }(broadcastCopies * of(_))
-      case _ => 2 * join.children.map(of).sum + broadcastCopies * join.children.map(of).max
+      case _ => 2 * (join.children.map(of).sum + fetchedBelow(join, place)) + broadcastCopies * join.children.map(of).max
     }
   }
 

@@ -1,0 +1,28 @@
+package hypercube.spark.estimate
+
+import scala.jdk.OptionConverters._
+
+import hypercube.core.plan.GridPlanner
+import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeSettings}
+import org.apache.spark.sql.classic.SparkSession
+
+/** How often a broadcast and a grid may move one row. */
+private[spark] final case class MostCopies(ofABroadcast: Int, ofAGrid: Int) {
+  def exceed(other: MostCopies): Boolean = ofABroadcast > other.ofABroadcast || ofAGrid > other.ofAGrid
+}
+
+private[spark] object MostCopies {
+
+  /**
+   * For the cluster as it is, or else for the given workers, so that a bound does not depend on the executors of the moment.
+   * A grid copies a row to each cell at most. On a cluster, its estimate may have a reserve of less than as much again.
+   */
+  def of(session: SparkSession): MostCopies = {
+    val runtime = DriverRuntime.of(session.sparkContext)
+    val workers = HypercubeSettings.tuning(session.sessionState.conf).workers
+    val cells = GridPlanner.mostCells(workers.toJavaPrimitive, runtime.scheduler.executors.size.max(1))
+    MostCopies(
+      BroadcastExecution.copies(runtime).max(workers.fold(0)(_ + 1)),
+      if (runtime.context.isLocal) cells else 2 * cells)
+  }
+}
