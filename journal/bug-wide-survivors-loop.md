@@ -13,4 +13,4 @@ row, which was [mended later](bug-wide-survivors.md).
 
 **Test.** `RepeatedLossesTest.survivorsThatCanNeverBeReadFailTheirQuery`.
 
-**Cost.** A query whose layout is really lost nine times now fails, and a night runs it again.
+**Cost.** A query whose layout is really lost nine times now fails, and a night runs it again. [That has since become three times.](bug-layout-outside-estimate.md)

@@ -210,6 +210,16 @@ class ChangingExecutorsTest {
         FirstEstimate.of(spark, sql, () -> {}).assertKept();
     }
 
+    @Test
+    @KnownIssue(name = "explain-reserve-differs", failsWith = "explain gave another figure")
+    void explainAndTheQueryAgreeAlthoughAnExecutorHasLeft() {
+        spark.conf().set("spark.hypercube.workers", 12);
+        var sql = "SELECT count(*) FROM hops a JOIN hops b ON b.src = a.dst";
+        long explained = Hypercube.explain(spark.sql(sql)).rows();
+        keepExecutors(1);
+        assertEquals(explained, Outcome.of(spark, sql).report().estimate().rows(), "explain gave another figure");
+    }
+
     /** Spark cannot sort and merge such a join, so it broadcasts the subquery's rows however many they are. */
     @Test
     void theBoundCoversTheBroadcastOfACorrelatedScalarSubquery() {
