@@ -115,6 +115,11 @@ private object ExplainCube extends SparkStrategy {
       (bound.of(optimised, scope), if (ShuffleBound.hasJoin(optimised)) bound.afterJoins(optimised, scope) else 0L)
     }
     val bound = rest.map(rows => QueryEstimate.capped(rows + first.values.flatMap(_.toOption).map(_.rows).sum))
-    new QueryEstimate(blocks.result().asJava, fallbacks.result().distinct.asJava, scans.asJava, bound.toJavaPrimitive, after)
+    new QueryEstimate(
+      blocks.result().asJava,
+      fallbacks.result().distinct.asJava,
+      scans.asJava,
+      bound.toJavaPrimitive,
+      after)
   }
 }

@@ -11,7 +11,12 @@ import hypercube.core.report.QueryEstimate
 import hypercube.spark.driver.{QueryListener, RowLimit}
 import hypercube.spark.estimate.QueryLedger
 import org.apache.spark.{SparkContext, Success}
-import org.apache.spark.scheduler.{SparkListener, SparkListenerStageCompleted, SparkListenerStageSubmitted, SparkListenerTaskEnd}
+import org.apache.spark.scheduler.{
+  SparkListener,
+  SparkListenerStageCompleted,
+  SparkListenerStageSubmitted,
+  SparkListenerTaskEnd
+}
 import org.apache.spark.sql.{SparkSession, classic}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.execution.{CollectLimitExec, SQLExecution, SparkPlan, TakeOrderedAndProjectExec}
@@ -120,7 +125,8 @@ private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan
     def rows(stage: QueryStageExec) = stage.getRuntimeStatistics.rowCount.fold(0L)(_.toLong)
     // What is shuffled so that a later sort can read it twice may lie below a join, and does not move for that join.
     def isJoined(stage: ShuffleQueryStageExec) =
-      stage.shuffle.shuffleOrigin == ENSURE_REQUIREMENTS && stage.shuffle.numPartitions > 1 && plan.exists(step => step.isInstanceOf[BaseJoinExec] && step.exists(_ eq stage))
+      stage.shuffle.shuffleOrigin == ENSURE_REQUIREMENTS && stage.shuffle.numPartitions > 1 && plan.exists(step =>
+        step.isInstanceOf[BaseJoinExec] && step.exists(_ eq stage))
     // A stage that only scans may run, and fail, while the estimate is made. Filling a cache takes a lock that planning needs.
     val mustWait = plan.exists {
       case _: QueryStageExec | _: TakeOrderedAndProjectExec | _: CollectLimitExec | _: InMemoryTableScanExec => true

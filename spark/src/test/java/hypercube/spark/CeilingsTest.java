@@ -24,9 +24,12 @@ class CeilingsTest {
         var spark = batch(RING);
         var first = Outcome.of(spark, RING).report();
         assertEquals(2 * ROWS, first.layoutRows());
-        assertEquals(2 * first.layoutRows(), first.reduction().layout().orElseThrow().rows());
+        assertEquals(
+                2 * first.layoutRows(), first.reduction().layout().orElseThrow().rows());
         assertWithinCeilings(first.reduction());
-        assertEquals(first.reduction().layout(), Outcome.of(spark, RING).report().reduction().layout());
+        assertEquals(
+                first.reduction().layout(),
+                Outcome.of(spark, RING).report().reduction().layout());
     }
 
     @Test

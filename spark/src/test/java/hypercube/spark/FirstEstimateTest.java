@@ -137,7 +137,12 @@ class FirstEstimateTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a.id, b.id %s ORDER BY a.cents + b.cents", "a.id, b.id, count(*) %s GROUP BY ALL", "rank() OVER (PARTITION BY a.id ORDER BY b.id) %s"})
+    @ValueSource(
+            strings = {
+                "a.id, b.id %s ORDER BY a.cents + b.cents",
+                "a.id, b.id, count(*) %s GROUP BY ALL",
+                "rank() OVER (PARTITION BY a.id ORDER BY b.id) %s"
+            })
     void theRowsThatMoveAfterTheLastJoinHaveABoundOfTheirOwn(String query) {
         var sql = "SELECT " + query.formatted("FROM t a JOIN t b ON b.src = a.dst");
         var told = new CopyOnWriteArrayList<QueryEstimate>();
@@ -204,14 +209,17 @@ class FirstEstimateTest {
         var sql = """
             SELECT a.id, b.id, w.id FROM t a JOIN t b ON b.src = a.dst LEFT JOIN range(3) w ON w.id = a.id + b.id
             ORDER BY a.cents + b.cents""";
-        var report = FirstEstimate.of(spark, sql, () -> spark.conf().set("spark.hypercube.workers", 2)).outcome().report();
+        var report = FirstEstimate.of(spark, sql, () -> spark.conf().set("spark.hypercube.workers", 2))
+                .outcome()
+                .report();
         assertTrue(report.otherRows() <= report.estimate().rowsAfterJoins(), report.fields()::toString);
     }
 
     @Test
     void aRangeOfWhichOnlyTheStartIsReadIsNotCounted() {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10m");
-        var sql = "SELECT a.id FROM range(1000000000000000) a LEFT JOIN range(3) b ON b.id < a.id WHERE a.id % 7 = 1 LIMIT 5";
+        var sql =
+                "SELECT a.id FROM range(1000000000000000) a LEFT JOIN range(3) b ON b.id < a.id WHERE a.id % 7 = 1 LIMIT 5";
         assertTrue(Outcome.of(spark, sql).report().estimate().isBound());
     }
 
@@ -220,10 +228,13 @@ class FirstEstimateTest {
     void aCountThatFailsDoesNotFailTheQuery() {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10m");
         var ids = spark.range(0, 100, 1, 2).toDF();
-        var rows = ids.javaRDD().mapPartitionsWithIndex((partition, own) -> {
-            if (partition > 0) throw new IllegalStateException("This partition cannot be opened");
-            return own;
-        }, false);
+        var rows = ids.javaRDD()
+                .mapPartitionsWithIndex(
+                        (partition, own) -> {
+                            if (partition > 0) throw new IllegalStateException("This partition cannot be opened");
+                            return own;
+                        },
+                        false);
         spark.createDataFrame(rows, ids.schema()).createOrReplaceTempView("broken");
         try (var watch = Hypercube.watch(spark, estimate -> {})) {
             var sql = "SELECT a.id FROM broken a LEFT JOIN range(3) b ON b.id < a.id LIMIT 5";

@@ -76,7 +76,10 @@ class RepeatedLossesTest {
         for (int queries = 0; queries < 2; queries++) {
             try (var query = Hypercube.scope(spark);
                     var watch = Hypercube.watch(spark, estimate -> {})) {
-                var service = find(SurvivorRdd.class, spark.sql(PAIRS).queryExecution().toRdd()).service();
+                var service = find(
+                                SurvivorRdd.class,
+                                spark.sql(PAIRS).queryExecution().toRdd())
+                        .service();
                 var locate = new DriverRequest.LocateSurvivors(0);
                 long told = watch.reduction().layout().orElseThrow().rows();
                 Executable survivesALoss = () -> {
@@ -86,7 +89,9 @@ class RepeatedLossesTest {
 
                 assertDoesNotThrow(survivesALoss);
                 assertDoesNotThrow(survivesALoss);
-                assertEquals(JoinException.Code.WORKERS_LOST, assertThrows(JoinException.class, survivesALoss).code());
+                assertEquals(
+                        JoinException.Code.WORKERS_LOST,
+                        assertThrows(JoinException.class, survivesALoss).code());
                 assertEquals(1.5 * told, watch.report().layoutRows());
             }
         }

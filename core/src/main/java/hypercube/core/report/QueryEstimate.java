@@ -18,7 +18,11 @@ import java.util.function.ToLongFunction;
  * @param rowsAfterJoins a bound on the rows that feed no join, such as those of a last grouping or sort
  */
 public record QueryEstimate(
-        List<JoinEstimate> blocks, List<String> fallbacks, List<ScanEstimate> scans, OptionalLong bound, long rowsAfterJoins) {
+        List<JoinEstimate> blocks,
+        List<String> fallbacks,
+        List<ScanEstimate> scans,
+        OptionalLong bound,
+        long rowsAfterJoins) {
     /** No query could move this many rows, and the figures of thousands of queries can still be added up. */
     private static final long MOST_ROWS = 1_000_000_000_000_000L;
 
@@ -85,7 +89,8 @@ public record QueryEstimate(
         blocks.forEach(block -> paragraphs.add(block.text()));
         // A smaller figure is within the slack of the joins' own.
         if (2 * rowsAfterJoins > rows()) {
-            paragraphs.add("After the joins: at most %,d more rows move to be grouped, sorted or gathered\n".formatted(rowsAfterJoins));
+            paragraphs.add("After the joins: at most %,d more rows move to be grouped, sorted or gathered\n"
+                    .formatted(rowsAfterJoins));
         }
         fallbacks.forEach(join -> paragraphs.add("Left to Spark: " + join + "\n"));
         return paragraphs.isEmpty() ? "The query has no join.\n" : String.join("\n", paragraphs);

@@ -27,8 +27,11 @@ public record ReductionReport(
     /** What is told in advance, in paragraphs like those of {@link QueryEstimate#text}. */
     public List<String> paragraphs() {
         return Stream.concat(
-                        layout.map(cost -> "Layout: " + cost.text()
- + "\n  - Half of those rows are in reserve, and none move while the layout is there and whole.\n").stream(),
+                        layout
+                                .map(
+                                        cost -> "Layout: " + cost.text()
+                                                + "\n  - Half of those rows are in reserve, and none move while the layout is there and whole.\n")
+                                .stream(),
                         ceilings.map(most -> "Ceilings: " + most.text() + "\n").stream())
                 .toList();
     }

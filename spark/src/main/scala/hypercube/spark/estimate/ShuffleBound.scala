@@ -10,7 +10,12 @@ import hypercube.spark.estimate.OutputBound.times
 import hypercube.spark.recognise._
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
-import org.apache.spark.sql.catalyst.expressions.{DynamicPruningSubquery, IntegerLiteral, RowOrdering, SubqueryExpression}
+import org.apache.spark.sql.catalyst.expressions.{
+  DynamicPruningSubquery,
+  IntegerLiteral,
+  RowOrdering,
+  SubqueryExpression
+}
 import org.apache.spark.sql.catalyst.optimizer.{BuildLeft, JoinSelectionHelper}
 import org.apache.spark.sql.catalyst.planning.ExtractEquiJoinKeys
 import org.apache.spark.sql.catalyst.plans.LeftSingle
@@ -209,7 +214,8 @@ private[spark] final class ShuffleBound(
           .fold {
             join.children.map(of).sum + broadcastCopies * sent.map(of).maxOption.getOrElse(0.0)
           }(broadcastCopies * of(_))
-      case _ => 2 * (join.children.map(of).sum + fetchedBelow(join, place)) + broadcastCopies * join.children.map(of).max
+      case _ =>
+        2 * (join.children.map(of).sum + fetchedBelow(join, place)) + broadcastCopies * join.children.map(of).max
     }
   }
 
@@ -247,7 +253,8 @@ private[spark] final class ShuffleBound(
   private def rows(plan: LogicalPlan, place: Place): Double = boundOf(place).rows(plan)
 
   /** A query is reduced so as not to scan its tables. Nor is a scan worth it for each query that groups its joins' rows. */
-  private def boundOf(place: Place): OutputBound = if (place.mayBeReduced || place.isAfterJoins) outputs.ofTables else outputs
+  private def boundOf(place: Place): OutputBound =
+    if (place.mayBeReduced || place.isAfterJoins) outputs.ofTables else outputs
 }
 
 private[spark] object ShuffleBound {

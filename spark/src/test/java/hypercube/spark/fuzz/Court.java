@@ -58,8 +58,10 @@ record Court(Engines engines) {
         }
         var estimate = outcome.report().estimate();
         if (estimate.blockRows() > estimate.rows()) return new Failed("unsound first estimate", estimate.text());
-        if (outcome.report().otherRows() > 1.5 * (estimate.rows() + estimate.rowsAfterJoins()) && !(estimate.blocks().isEmpty() && estimate.fallbacks().isEmpty())) {
-            return new Failed("rows outside the first estimate", outcome.report().otherRows() + " after " + estimate.text());
+        if (outcome.report().otherRows() > 1.5 * (estimate.rows() + estimate.rowsAfterJoins())
+                && !(estimate.blocks().isEmpty() && estimate.fallbacks().isEmpty())) {
+            return new Failed(
+                    "rows outside the first estimate", outcome.report().otherRows() + " after " + estimate.text());
         }
         try {
             var verdict = check.judge(outcome);
