@@ -2,18 +2,29 @@ package hypercube.spark;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.SecurityManager;
 import org.apache.spark.SparkConf;
+import org.apache.spark.deploy.ApplicationDescription;
+import org.apache.spark.deploy.Command;
 import org.apache.spark.deploy.DeployMessages;
 import org.apache.spark.deploy.master.RecoveryState;
 import org.apache.spark.deploy.master.WorkerInfo;
 import org.apache.spark.deploy.master.WorkerState;
 import org.apache.spark.deploy.master.hypercube.SteadyMaster;
 import org.apache.spark.internal.config.package$;
+import org.apache.spark.resource.ResourceProfile$;
+import org.apache.spark.rpc.RpcAddress;
 import org.apache.spark.rpc.RpcEndpoint;
 import org.apache.spark.rpc.RpcEndpointRef;
 import org.apache.spark.rpc.RpcEnv;
+import org.apache.spark.rpc.netty.Dispatcher;
+import org.apache.spark.rpc.netty.RemoteProcessDisconnected;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import scala.Option;
@@ -26,29 +37,112 @@ class SteadyMasterTest {
     private static final String HOST = "127.0.0.1";
     private static final String WORKER = "worker";
 
-    private record SilentWorker(RpcEnv rpcEnv) implements RpcEndpoint {}
+    private final SparkConf conf =
+            new SparkConf().set("spark.master.rest.enabled", "false").set("spark.worker.timeout", "3600");
+    private final SecurityManager security =
+            new SecurityManager(conf, Option.empty(), package$.MODULE$.AUTH_SECRET_FILE());
+    private final RpcEnv env = RpcEnv.create("master", HOST, 0, conf, security, false);
+    private final RpcEndpointRef master = env.setupEndpoint("Master", new SteadyMaster(env, 0, security, conf));
+    private final List<RpcEnv> processes = new ArrayList<>();
+
+    private record SilentEndpoint(RpcEnv rpcEnv) implements RpcEndpoint {}
+
+    @BeforeEach
+    void awaitTheLead() throws Exception {
+        Eventually.holds("the master leads", () -> stateOf(master).status() == RecoveryState.ALIVE());
+    }
+
+    @AfterEach
+    void stop() {
+        processes.forEach(RpcEnv::shutdown);
+        env.shutdown();
+    }
 
     /** A worker that is told that it is registered lists its executors, and Spark kills those that it does not know. */
     @Test
-    void aWorkerThatIsBeingRecoveredIsNotRegisteredBeforeItsExecutorsAreKnown() throws Exception {
-        var conf = new SparkConf().set("spark.master.rest.enabled", "false").set("spark.worker.timeout", "3600");
-        var security = new SecurityManager(conf, Option.empty(), package$.MODULE$.AUTH_SECRET_FILE());
-        RpcEnv env = RpcEnv.create("master", HOST, 0, conf, security, false);
-        try {
-            RpcEndpointRef master = env.setupEndpoint("Master", new SteadyMaster(env, 0, security, conf));
-            Eventually.holds("the master leads", () -> stateOf(master).status() == RecoveryState.ALIVE());
-            RpcEndpointRef worker = env.setupEndpoint(WORKER, new SilentWorker(env));
-            var register = new DeployMessages.RegisterWorker(
-                    WORKER, HOST, 1, worker, 1, 1024, "", env.address(), Map$.MODULE$.empty());
-            // This is how a new leader finds each worker in ZooKeeper.
-            workerAfter(master, register).state_$eq(WorkerState.UNKNOWN());
+    void aWorkerThatIsBeingRecoveredIsNotRegisteredBeforeItsExecutorsAreKnown() {
+        var register = workerIn(env);
+        // This is how a new leader finds each worker in ZooKeeper.
+        workerAfter(master, register).state_$eq(WorkerState.UNKNOWN());
 
-            assertEquals(WorkerState.UNKNOWN(), workerAfter(master, register).state());
-            var executors = new DeployMessages.WorkerSchedulerStateResponse(WORKER, none(), none());
-            assertEquals(WorkerState.ALIVE(), workerAfter(master, executors).state());
-        } finally {
-            env.shutdown();
-        }
+        assertEquals(WorkerState.UNKNOWN(), workerAfter(master, register).state());
+        var executors = new DeployMessages.WorkerSchedulerStateResponse(WORKER, none(), none());
+        assertEquals(WorkerState.ALIVE(), workerAfter(master, executors).state());
+    }
+
+    @Test
+    void aWorkerIsLostWithItsOwnConnectionAndNotWithItsPredecessors() throws Exception {
+        RpcEnv successor = processAt("127.0.0.2", 0);
+        assertEquals(
+                WorkerState.ALIVE(),
+                workerAfter(masterFrom(successor), workerIn(successor)).state());
+
+        reportLostConnection(successor.address());
+        assertEquals(WorkerState.ALIVE(), stateOf(master).workers()[0].state());
+
+        successor.shutdown();
+        Eventually.holds(
+                "the worker is lost", () -> stateOf(master).workers()[0].state() == WorkerState.DEAD());
+    }
+
+    @Test
+    void aDriverReplacesItsPredecessorAndOutlivesThatOnesConnection() throws Exception {
+        RpcEnv predecessor = processAt("127.0.0.2", 0);
+        RpcEnv successor = processAt("127.0.0.3", predecessor.address().port());
+        assertEquals(List.of("old"), driversAfter(predecessor, driverIn(predecessor, "old")));
+        var register = driverIn(successor, "new");
+        assertEquals(List.of("new"), driversAfter(successor, register));
+
+        // A driver repeats its request if the answer is slow.
+        driversAfter(successor, register);
+        reportLostConnection(successor.address());
+        assertEquals(1, stateOf(master).activeApps().length);
+        assertEquals(1, stateOf(master).completedApps().length);
+    }
+
+    /** All say that they are at one host, so two with the same port pass for a process and its successor. */
+    private RpcEnv processAt(String boundHost, int port) {
+        processes.add(RpcEnv.create("process", boundHost, "127.0.0.2", port, conf, security, 1, false));
+        return processes.get(processes.size() - 1);
+    }
+
+    /** Spark tells only the address at which the other end listened, and not which connection it was. */
+    private void reportLostConnection(RpcAddress address) throws IllegalAccessException {
+        ((Dispatcher) FieldUtils.readField(env, "dispatcher", true)).postToAll(new RemoteProcessDisconnected(address));
+    }
+
+    private RpcEndpointRef masterFrom(RpcEnv process) {
+        return process.setupEndpointRef(env.address(), "Master");
+    }
+
+    private DeployMessages.RegisterWorker workerIn(RpcEnv process) {
+        RpcEndpointRef worker = process.setupEndpoint(WORKER, new SilentEndpoint(process));
+        return new DeployMessages.RegisterWorker(
+                WORKER, HOST, 1, worker, 1, 1024, "", env.address(), Map$.MODULE$.empty());
+    }
+
+    private DeployMessages.RegisterApplication driverIn(RpcEnv process, String name) {
+        var command = new Command("", none(), Map$.MODULE$.empty(), none(), none(), none());
+        var description = new ApplicationDescription(
+                name,
+                Option.empty(),
+                command,
+                "",
+                ResourceProfile$.MODULE$.getOrCreateDefaultProfile(conf),
+                Option.empty(),
+                Option.empty(),
+                Option.empty(),
+                "");
+        return new DeployMessages.RegisterApplication(
+                description, process.setupEndpoint(name, new SilentEndpoint(process)));
+    }
+
+    private List<String> driversAfter(RpcEnv process, Object message) {
+        RpcEndpointRef remote = masterFrom(process);
+        remote.send(message);
+        return Stream.of(stateOf(remote).activeApps())
+                .map(application -> application.desc().name())
+                .toList();
     }
 
     private static WorkerInfo workerAfter(RpcEndpointRef master, Object message) {

@@ -6,13 +6,14 @@ import scala.collection.mutable
 import scala.concurrent.duration._
 
 import org.apache.spark.{SecurityManager, SparkConf}
-import org.apache.spark.deploy.DeployMessages.{ExecutorStateChanged, Heartbeat, RegisterWorker}
+import org.apache.spark.deploy.DeployMessages.{ExecutorStateChanged, Heartbeat, RegisterApplication, RegisterWorker}
 import org.apache.spark.deploy.ExecutorState
 import org.apache.spark.deploy.master.{Master, MasterArguments, RecoveryState, WorkerInfo, WorkerState}
 import org.apache.spark.deploy.master.MasterMessages.CheckForWorkerTimeOut
 import org.apache.spark.executor.ExecutorExitCode
 import org.apache.spark.internal.config.Worker.WORKER_TIMEOUT
 import org.apache.spark.rpc.{RpcAddress, RpcCallContext, RpcEnv}
+import org.apache.spark.rpc.netty.hypercube.RpcConnection
 import org.apache.spark.util.ThreadUtils
 
 /**
@@ -49,6 +50,10 @@ private final class SteadyMaster(env: RpcEnv, webPort: Int, security: SecurityMa
       // The worker has been told of this master, and will say which executors it runs. If it were registered before
       // that, Spark would kill them as strangers.
       case again: RegisterWorker if idToWorker.get(again.id).exists(_.state == WorkerState.UNKNOWN) =>
+      // A driver that has lost power leaves its connection open, and Spark would ignore its successor at that address.
+      case RegisterApplication(_, driver) =>
+        if (connectionAt(driver.address).exists(!RpcConnection.of(driver).contains(_))) dismiss(driver.address)
+        super.receive(message)
       case Heartbeat(worker, _) =>
         silentLooks -= worker
         super.receive(message)
@@ -68,10 +73,19 @@ private final class SteadyMaster(env: RpcEnv, webPort: Int, security: SecurityMa
     super.receiveAndReply(context)(message)
   }
 
+  /** After a cut, the connection of a dead process can fail minutes late, when another has registered at its address. */
   override def onDisconnected(address: RpcAddress): Unit = {
     haltIfFrozen()
-    super.onDisconnected(address)
+    if (!connectionAt(address).exists(_.getChannel.isActive)) dismiss(address)
   }
+
+  private def dismiss(address: RpcAddress): Unit = super.onDisconnected(address)
+
+  /** The connection on which the worker or driver at this address has registered. */
+  private def connectionAt(address: RpcAddress) =
+    (idToWorker.values.map(_.endpoint) ++ idToApp.values.map(_.driver))
+      .find(_.address == address)
+      .flatMap(RpcConnection.of)
 
   /** ZooKeeper has ended the session of a leader that was away this long, so it must not act on anything. */
   private def haltIfFrozen(): Unit = if (state != RecoveryState.STANDBY && Deadline.now - lastLook > patience / 2) {
@@ -86,7 +100,7 @@ private final class SteadyMaster(env: RpcEnv, webPort: Int, security: SecurityMa
       silentLooks(worker.id) = silentLooks.getOrElse(worker.id, 0) + 1
       if (silentLooks(worker.id) > Looks) {
         logWarning(s"${worker.id} has been silent for $patience.")
-        onDisconnected(worker.endpoint.address)
+        dismiss(worker.endpoint.address)
       }
     }
   }
