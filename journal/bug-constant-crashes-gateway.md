@@ -11,7 +11,7 @@
 
 - A call that may be large becomes a `BoundedCall`. `ValueSizes` forecasts `sequence`, `repeat`, the pads and their kin from their arguments,
   and the `ValueBudget` refuses what cannot fit with `OUT_OF_MEMORY` before it is made. A call that is known to be small stays as it was.
-- A constant of over 1 MiB is not foldable. Tasks compute it, once each. Where SQL demands a constant, Spark refuses it.
+- A constant of over 1 MiB is not foldable. Tasks compute it, once each. Where SQL demands a constant, Spark refused it, which was [mended later](bug-bounds-refuse-ordinary-queries.md).
 - Each result of a lambda, and each string that is computed from local rows, is measured once it is made (`MeasuredValue`). That stops what doubles step by step.
 
 **Test.** `EmbeddedDriverTest` and `ValueLimitsTest`. `CrashingQueries` needed a gateway to crash, and now has an operator's `reflect` do it.

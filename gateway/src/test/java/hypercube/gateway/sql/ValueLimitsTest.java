@@ -2,10 +2,12 @@ package hypercube.gateway.sql;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.client.SessionFactory;
 import hypercube.store.error.ErrorCode;
+import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -56,6 +58,11 @@ class ValueLimitsTest {
                 "SELECT transform(sequence(1, 100000), i -> repeat('x', n)) FROM VALUES (10000000) AS t(n)",
                 "SELECT aggregate(sequence(1, 40), s, (sum, i) -> sum || sum) FROM VALUES ('x') AS t(s)",
                 "DECLARE VARIABLE large = sequence(1L, 2000000000L)",
+                "DECLARE VARIABLE nested = transform(sequence(1, 40), i -> transform(sequence(1, 40), j -> space(j * 30000)))",
+                "SELECT * FROM VALUES (sequence(1L, 2000000000L))",
+                "SELECT * FROM range(3) LIMIT size(sequence(1L, 2000000000L))",
+                "SELECT * FROM IDENTIFIER(lpad('t', 2000000000))",
+                "SELECT from_json('{}', format_string('%2000000000s', 'a INT'))",
                 "EXECUTE IMMEDIATE repeat('SELECT 1  ', 2000000000)"
             })
     void aValueThatFitsNowhereIsRefused(String sql) {
@@ -92,17 +99,43 @@ class ValueLimitsTest {
                 + " > string(n)");
     }
 
-    /** Where only a constant will do, Spark itself refuses one that is too large to be folded. */
+    /** Each would be folded into a literal of 13 MB, and two steps more into one that no heap holds. */
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT * FROM VALUES (sequence(1L, 2000000000L))",
-                "SELECT * FROM range(3) LIMIT size(sequence(1L, 2000000000L))",
-                "SELECT * FROM IDENTIFIER(lpad('t', 2000000000))",
-                "SELECT from_json('{}', format_string('%2000000000s', 'a INT'))"
+                "SELECT repeat(repeat(repeat(repeat(s, 60), 60), 60), 60) FROM (SELECT 'x' AS s FROM range(1))",
+                "SELECT repeat(repeat(s, 60), 60) FROM (SELECT repeat(repeat(s, 60), 60) AS s FROM p)",
+                "SELECT max(repeat(repeat(repeat(repeat(b.s, 60), 60), 60), 60)) FROM p a, p b",
+                "SELECT space(13000000) || 'x' FROM range(1)"
             })
-    void analysisComputesNoLargeValue(String sql) {
-        assertEquals(ErrorCode.BAD_SQL, failureOf(sql).code());
+    void noLargeConstantBecomesPartOfAPlan(String sql) {
+        var query = session.sql("WITH p AS (SELECT 'x' AS s FROM range(1)) " + sql);
+        int length = query.queryExecution().optimizedPlan().toString().length();
+        assertTrue(length < 1_000_000, "The plan has %,d characters".formatted(length));
+        assertTrue(query.first().getString(0).length() > 12_000_000);
+    }
+
+    @Test
+    void aSmallConstantIsStillFolded() {
+        var query = session.sql("SELECT upper(s) || size(sequence(1, 5000)) AS t FROM (SELECT 'x' AS s FROM range(1))");
+        assertTrue(query.queryExecution().optimizedPlan().toString().contains("[X5000 AS t"));
+    }
+
+    @Test
+    void aVariableMayBeAnArgument() {
+        session.sql("DECLARE VARIABLE word = 'ab'");
+        String sql = "SELECT repeat(word, int(id)), length(repeat(word, 2000000)) FROM range(2, 3)";
+        assertEquals("[abab,4000000]", session.sql(sql).first().toString());
+    }
+
+    /** The filter is pushed below each projection, and so ends with 2^14 terms. Twice as many steps fill any heap. */
+    @Test
+    @KnownIssue(name = "doubling-plan-fills-gateway", failsWith = "The plan has")
+    void aPlanDoesNotDoubleWithEachAlias() {
+        String doubled = "SELECT x + x AS x FROM (".repeat(14) + "SELECT id AS x FROM range(1)" + ")".repeat(14);
+        var query = session.sql("SELECT * FROM (" + doubled + ") WHERE x > 0");
+        int length = query.queryExecution().optimizedPlan().toString().length();
+        assertTrue(length < 100_000, "The plan has %,d characters".formatted(length));
     }
 
     @ParameterizedTest
@@ -126,6 +159,13 @@ class ValueLimitsTest {
             SELECT size(sequence(id, 1)) FROM range(3, 4)                                         # 3
             SELECT concat_ws(s, NULL, 'a', array('b')) || upper(s) FROM VALUES ('x') AS t(s)      # axbX
             SELECT string(transform(array(1, 2), i -> repeat(string(i), i)))                      # [1, 22]
+            SELECT length(s) FROM VALUES (repeat(' ', 2000000) || 'x') AS t(s)                    # 2000001
+            SELECT count(*) FROM (SELECT * FROM range(9000) LIMIT size(sequence(1, 5000)))        # 5000
+            SELECT count(*) FROM range(size(sequence(1, 200000)))                                 # 200000
+            SELECT size(percentile_approx(id, array_repeat(0.5D, 200000))) FROM range(9)          # 200000
+            SELECT from_json('[1]', concat('ARRAY<INT>', space(2000000)))[0]                     # 1
+            SELECT exists(sequence(1, 900), i -> space(n) = '') FROM VALUES (1000000) AS t(n)     # false
+            SELECT concat(s) FROM range(1) LEFT JOIN (SELECT 'a' s, id FROM range(1)) USING (id)  # a
             """)
     void anOrdinaryQueryKeepsItsAnswer(String sql, String answer) {
         assertEquals(answer, String.valueOf(session.sql(sql).first().get(0)));

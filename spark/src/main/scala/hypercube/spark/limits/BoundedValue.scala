@@ -46,17 +46,20 @@ final case class MeasuredValue(child: Expression, isKept: Boolean) extends Bound
   @transient private lazy val measured = measure(isKept)
 
   override def foldable: Boolean = false
-  override def eval(input: InternalRow): Any = measured(child.eval(input))
+  override def eval(input: InternalRow): Any =
+    measured(if (TaskContext.get() != null) child.eval(input) else ValueBudget.inOneStep(child.eval(input)))
   override protected def doGenCode(context: CodegenContext, result: ExprCode): ExprCode =
     measuringCode(context, measured)
   override protected def withNewChildInternal(newChild: Expression): Expression = copy(child = newChild)
 }
 
 /**
- * A call whose result may be large. Where its size can be forecast, it is charged before it is made. A large constant is
- * not foldable, so it is computed by the tasks that need it and is never part of a plan.
+ * A call whose result may be large. Where its size can be forecast, it is charged before it is made.
+ *
+ * @param foldsLarge whether a large constant is foldable, as it must be for Spark's analysis to accept it as a constant.
+ *   Otherwise it is computed by the tasks that need it, and is never part of a plan.
  */
-final case class BoundedCall(child: Expression) extends BoundedValue {
+final case class BoundedCall(child: Expression, foldsLarge: Boolean) extends BoundedValue {
   @transient private lazy val forecast = ValueSizes.forecast(child)
   @transient private lazy val measured = measure(isKept = true)
 
@@ -71,18 +74,19 @@ final case class BoundedCall(child: Expression) extends BoundedValue {
   @transient private lazy val isConstant = BoundedCall.isConstant(child)
   @transient private lazy val constant = compute(null)
 
-  /** An argument that raises an error leaves it foldable, so that Spark treats the error as it always does. */
-  @transient override lazy val foldable: Boolean = child.foldable && Try {
-    val values = child.children.map(_.eval())
-    BoundedCall.bytesInvolved(child, values) <= BoundedCall.FoldedBytes + BoundedCall.literalAllowance(child)
-  }.getOrElse(true)
+  /** An argument that raises an error makes it small, so that Spark folds it and treats the error as it always does. */
+  @transient private lazy val isSmallConstant = BoundedCall.isSmallAndFoldable(child) &&
+    Try(BoundedCall.bytesInvolved(child, child.children.map(_.eval())) <= BoundedCall.FoldedBytes).getOrElse(true)
+
+  @transient override lazy val foldable: Boolean = if (foldsLarge) child.foldable else isSmallConstant
 
   /** Spark's folding leaves alone what has this tag. It would otherwise fold the child, unchecked. */
   override def getTagValue[T](tag: TreeNodeTag[T]): Option[T] =
-    if (tag.name == "FAILED_TO_EVALUATE") Some(().asInstanceOf[T]) else super.getTagValue(tag)
+    if (tag.name == "FAILED_TO_EVALUATE" && !foldable) Some(().asInstanceOf[T])
+    else super.getTagValue(tag)
 
   override def eval(input: InternalRow): Any =
-    if (isConstant && (TaskContext.get() != null || foldable)) constant else compute(input)
+    if (isConstant && (TaskContext.get() != null || isSmallConstant)) constant else compute(input)
 
   private def compute(input: InternalRow): Any = (forecast, checked) match {
     case (Some(size), _) if size.isUpperBound && TaskContext.get() != null => measured(child.eval(input))
@@ -171,7 +175,7 @@ object BoundedCall {
       case _ if call.children.forall(_.children.isEmpty) || !call.children.forall(isFoldable) => true
       case _ => Try(isWithinSmallBytes(call, call.children.map(valueOf))).getOrElse(true)
     }
-    if (isSmall) call else BoundedCall(call)
+    if (isSmall) call else BoundedCall(call, foldsLarge = true)
   }
 
   /** A column of arrays or a count that is not known makes the forecast fail. */
@@ -196,17 +200,27 @@ object BoundedCall {
   private def withReplacements(expression: Expression): Expression =
     expression.transform { case replaceable: RuntimeReplaceable => replaceable.replacement }
 
-  private def isFoldable(argument: Expression): Boolean = argument.resolved && withReplacements(argument).foldable
+  private def isFoldable(argument: Expression): Boolean =
+    argument.resolved && isSmallAndFoldable(withReplacements(argument))
+
+  private def isSmallAndFoldable(expression: Expression): Boolean = expression.foldable && !hasLargeCall(expression)
+
+  private def hasLargeCall(expression: Expression): Boolean = expression match {
+    case call: BoundedCall => !call.isSmallConstant
+    case _ => expression.children.exists(hasLargeCall)
+  }
 
   private def valueOf(argument: Expression): Any = withReplacements(argument).eval()
 
   private def isLargeConstant(argument: Expression): Boolean = argument match {
-    case BoundedCall(call) => !argument.foldable && isConstant(call)
-    case _ => false
+    case call: BoundedCall => call.isConstant && !call.isSmallConstant
+    case _ => argument.resolved && argument.foldable && hasLargeCall(argument)
   }
 
-  private def isConstant(call: Expression): Boolean = call.deterministic && call.children.forall {
-    case BoundedCall(inner) => isConstant(inner)
-    case argument => argument.foldable
-  }
+  /** The optimiser may have reduced the call to a column, which has no arguments either. */
+  private def isConstant(call: Expression): Boolean = call.deterministic && call.children.nonEmpty &&
+    call.children.forall {
+      case inner: BoundedCall => inner.isConstant
+      case argument => argument.foldable
+    }
 }

@@ -22,20 +22,38 @@ private object ValueBudget {
   private val Shares = 32
   private val shares = new Semaphore(Shares, true)
   private val sharesByTask = new WeakHashMap[TaskContext, Turn]
-  private val plannedBytes = new WeakHashMap[QueryPlanningTracker, Double]
+  private val plannedBytes = new WeakHashMap[AnyRef, Double]
+  private val outermostStep = new ThreadLocal[AnyRef]
 
   /** @param isKept whether the value may stay in the plan, or in a larger value */
   def charge(function: String, bytes: Double, isKept: Boolean): Unit = TaskContext.get() match {
     case null =>
       if (bytes > HeapBytes / 16) refuse(function, bytes, HeapBytes / 16)
-      for (query <- QueryPlanningTracker.get if isKept && bytes > 0) chargePlanning(query, bytes)
+      if (isKept && bytes > 0) account.foreach(chargePlanning(_, bytes))
     case task =>
       if (bytes > TaskBytes) refuse(function, bytes, TaskBytes)
       val wanted = (bytes * Shares / TaskBytes).toInt
       if (wanted > 0) turnOf(task).widenTo(wanted)
   }
 
-  private def chargePlanning(query: QueryPlanningTracker, bytes: Double): Unit = {
+  /**
+   * Computes a value on a driver, and takes back what was charged on the way, since only that value remains. Where no
+   * query is being planned, the step has a budget of its own.
+   */
+  def inOneStep(compute: => Any): Any = account match {
+    case Some(own) =>
+      val before = plannedBytes.synchronized(plannedBytes.getOrDefault(own, 0))
+      try compute
+      finally plannedBytes.synchronized(plannedBytes.put(own, before))
+    case None =>
+      outermostStep.set(new Object)
+      try compute
+      finally outermostStep.remove()
+  }
+
+  private def account: Option[AnyRef] = QueryPlanningTracker.get.orElse(Option(outermostStep.get))
+
+  private def chargePlanning(query: AnyRef, bytes: Double): Unit = {
     val total = plannedBytes.synchronized(plannedBytes.merge(query, bytes, _ + _))
     if (total > HeapBytes / 8) {
       throw new JoinException(

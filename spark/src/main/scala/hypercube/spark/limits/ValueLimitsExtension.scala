@@ -1,12 +1,13 @@
 package hypercube.spark.limits
 
+import scala.collection.mutable
+
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.analysis.FunctionRegistry
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateFunction
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.types.{BinaryType, StringType}
 
 /**
  * Keeps a query's values within the [[ValueBudget]], for a driver that many people share.
@@ -21,6 +22,7 @@ class ValueLimitsExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     ValueLimitsExtension.boundFunctions
     extensions.injectPlanNormalizationRule(_ => MeasureLocalValues)
+    extensions.injectPlanNormalizationRule(_ => LeaveLargeConstantsToTasks)
   }
 }
 
@@ -65,6 +67,7 @@ private object MeasureLocalValues extends Rule[LogicalPlan] {
     }
     plan.transformUpWithSubqueries {
       case operator @ (_: Project | _: Filter) if isLocal(operator, readingTables) => operator.mapExpressions(measured)
+      case declaration: CreateVariable => declaration.mapExpressions(_.mapChildren(MeasuredValue(_, isKept = true)))
     }
   }
 
@@ -80,12 +83,48 @@ private object MeasureLocalValues extends Rule[LogicalPlan] {
     case _ if expression.references.isEmpty => expression
     case bounded: BoundedValue => bounded.mapChildren(_.mapChildren(measured))
     case _: NamedExpression | _: ExtractValue | _: Unevaluable => expression.mapChildren(measured)
-    case _ if mayGrow(expression) => MeasuredValue(expression.mapChildren(measured), isKept = true)
+    case _ if ValueSizes.mayGrow(expression) => MeasuredValue(expression.mapChildren(measured), isKept = true)
     case _ => expression.mapChildren(measured)
   }
+}
 
-  private def mayGrow(expression: Expression): Boolean = expression match {
-    case _: Concat | _: Flatten | _: CreateArray | _: ArrayRepeat => true
-    case _ => expression.dataType.isInstanceOf[StringType] || expression.dataType == BinaryType
+/** Keeps the optimiser from folding a large constant, whether it is written out or put together from aliases. */
+private object LeaveLargeConstantsToTasks extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan = {
+    val constants = mutable.Set.empty[ExprId]
+    val outputs = mutable.Map.empty[Long, Seq[Attribute]]
+
+    /** The optimiser puts a constant in the place of its alias. */
+    def becomesFoldable(expression: Expression): Boolean =
+      expression.references.forall(column => constants(column.exprId)) &&
+        expression.transform { case column: Attribute => Literal(null, column.dataType) }.foldable
+
+    def bounded(expression: Expression): Expression = expression match {
+      case BoundedCall(call, _) => BoundedCall(call.mapChildren(bounded), foldsLarge = false)
+      case step: MeasuredValue => step.mapChildren(_.mapChildren(bounded))
+      // Spark counts on folding these, and cannot send one to a task.
+      case variable: VariableReference if variable.foldable => variable.varDef.currentValue
+      case _: LeafExpression => expression
+      case _ if expression.references.nonEmpty && becomesFoldable(expression) && ValueSizes.mayGrow(expression) =>
+        BoundedCall(expression.mapChildren(bounded), foldsLarge = false)
+      case _ => expression.mapChildren(bounded)
+    }
+
+    plan.transformUpWithSubqueries {
+      // Spark plans these only with a literal for their count.
+      case operator @ (_: GlobalLimit | _: LocalLimit | _: Offset) => operator
+      case definition: CTERelationDef =>
+        outputs(definition.id) = definition.output
+        definition
+      case reference: CTERelationRef =>
+        for ((own, defined) <- reference.output.zip(outputs.getOrElse(reference.cteId, Nil)))
+          if (constants(defined.exprId)) constants += own.exprId
+        reference
+      case operator =>
+        val changed = operator.mapExpressions(bounded)
+        constants ++= operator.expressions.collect { case alias: Alias if becomesFoldable(alias.child) => alias.exprId }
+        // Some functions demand an argument that is foldable.
+        if (changed.resolved) changed else operator
+    }
   }
 }

@@ -28,6 +28,12 @@ private object ValueSizes {
     case _ => false
   }
 
+  /** Whether its result may be larger than each of its arguments. */
+  def mayGrow(expression: Expression): Boolean = expression match {
+    case _: Concat | _: Flatten | _: CreateArray | _: ArrayRepeat => true
+    case _ => expression.dataType.isInstanceOf[StringType] || expression.dataType == BinaryType
+  }
+
   def of(value: Any, dataType: DataType): Double = (value, dataType) match {
     case (text: UTF8String, _) => text.numBytes.toDouble
     case (bytes: Array[Byte], _) => bytes.length.toDouble
