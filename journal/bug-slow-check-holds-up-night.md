@@ -13,7 +13,7 @@ every row. A query gets 20 s in `explain_batch`, and any query `planningTimeout`
 
 A limit by the clock was rejected, since a cold or busy gateway would then leave ordinary queries out of the layout. `Thread.stop` is the only way to end such
 work. It is used only where the thread's innermost frames work on its own plan or values, and no class is being initialised.
-A thread that spins anywhere else, such as in the parser, is not stopped.
+A thread that spins anywhere else is not stopped. The parser was [added later](bug-request-plans-without-a-limit.md).
 
 **Test.** `AwkwardNightsTest`, `EndlessPlanningTest`, and `test_planning.py` for cancelling.
 

@@ -94,6 +94,18 @@ public final class ConnectExecution {
         return holder.responseObserver().completed();
     }
 
+    /** Answers the client at once, unless Spark has done so. Whatever the thread answers later is lost. */
+    public void fail(CodedException why) {
+        try {
+            holder.responseObserver()
+                    .onError(org.sparkproject.connect.grpc.Status.RESOURCE_EXHAUSTED
+                            .withDescription(why.getMessage())
+                            .asRuntimeException());
+        } catch (IllegalStateException answered) {
+            // The first answer stands.
+        }
+    }
+
     /** Returns the error that the client was sent, if any. */
     public Optional<Throwable> awaitEnd() {
         Uninterruptibles.joinUninterruptibly(thread);

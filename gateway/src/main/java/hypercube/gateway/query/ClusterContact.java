@@ -5,6 +5,7 @@ import hypercube.store.error.ErrorCode;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Whether a gateway still reaches the parts of the cluster that it cannot work without.
@@ -19,14 +20,37 @@ public final class ClusterContact {
     private static final int LOOKS_UNTIL_CUT_OFF = 3 * LOOKS;
 
     private final Map<String, Integer> silentLooks = new TreeMap<>();
+    private final Map<Runnable, Integer> requests = new ConcurrentHashMap<>();
 
     /** Notes an answer. A part is watched from its first. */
     synchronized void heard(String part) {
         silentLooks.put(part, 0);
     }
 
-    synchronized void look() {
-        silentLooks.replaceAll((part, looks) -> Math.min(looks + 1, LOOKS_UNTIL_CUT_OFF));
+    void look() {
+        synchronized (this) {
+            silentLooks.replaceAll((part, looks) -> Math.min(looks + 1, LOOKS_UNTIL_CUT_OFF));
+        }
+        boolean isCutOff = whyCutOff().isPresent();
+        for (Runnable giveUp : requests.keySet()) {
+            Integer waited = requests.computeIfPresent(giveUp, (same, looks) -> isCutOff ? looks + 1 : 0);
+            if (waited != null && waited > LOOKS) {
+                requests.remove(giveUp);
+                giveUp.run();
+            }
+        }
+    }
+
+    /**
+     * Gives the request up if it goes on for one patience while the gateway is cut off. Until then a query that has been
+     * stopped can give its own, more exact answer.
+     */
+    public void watchRequest(Runnable giveUp) {
+        requests.put(giveUp, 0);
+    }
+
+    public void forgetRequest(Runnable giveUp) {
+        requests.remove(giveUp);
     }
 
     public Optional<String> whyNotReady() {

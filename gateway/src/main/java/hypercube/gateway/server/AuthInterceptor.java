@@ -6,6 +6,7 @@ import hypercube.gateway.access.RequestGuard;
 import hypercube.gateway.access.RequestToken;
 import hypercube.gateway.access.User;
 import hypercube.gateway.internals.ConnectSession;
+import hypercube.gateway.query.RequestPlanningLimit;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.PlanningGuard;
 import hypercube.gateway.sql.PositionalParameters;
@@ -78,7 +79,9 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
                 if (!refused && passes(call, headers, user -> openSessionOf(accepted, user))) {
                     boolean onlyAnalyses = accepted instanceof AnalyzePlanRequest;
                     Runnable handler = super::onHalfClose;
-                    try (var scope = VersionScope.open(spark)) {
+                    try (var scope = VersionScope.open(spark);
+                            var limit = RequestPlanningLimit.watch(
+                                    Context.current()::isCancelled, why -> refuse(call, why))) {
                         RequestToken.during(
                                 tokenIn(headers),
                                 () -> PlainQueryInterceptor.during(
@@ -124,6 +127,9 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
         PositionalParameters.checkRequest(own);
         if (own instanceof AnalyzePlanRequest) {
             PlanningGuard.checkAnalysisRequest(own);
+        }
+        if (own instanceof AnalyzePlanRequest || own instanceof ExecutePlanRequest) {
+            serverContext.contact().failIfCutOff();
         }
         if (own instanceof ReattachExecuteRequest reattach) {
             refuseIfInDoubt(sessionOf(own), reattach);

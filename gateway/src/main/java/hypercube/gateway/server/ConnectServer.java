@@ -50,6 +50,7 @@ final class ConnectServer {
         });
         // The last to be added is the first to be passed, so unauthenticated clients are never logged.
         server.intercept(new AuthInterceptor(serverContext, spark));
+        server.intercept(new CutOffInterceptor(serverContext.contact()));
         if (serverContext.users().isPresent()) {
             server.useTransportSecurity(
                     new File(GatewaySetting.TLS_CERTIFICATE.text(conf)), new File(GatewaySetting.TLS_KEY.text(conf)));

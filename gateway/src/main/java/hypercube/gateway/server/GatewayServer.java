@@ -6,6 +6,7 @@ import hypercube.gateway.executors.ExecutorPool;
 import hypercube.gateway.internals.WebTab;
 import hypercube.gateway.page.RecentQueries;
 import hypercube.gateway.query.AvailableExecutors;
+import hypercube.gateway.query.RequestPlanningLimit;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.DriverSettings;
 import hypercube.gateway.watchdog.Watchdog;
@@ -55,6 +56,7 @@ public final class GatewayServer {
                 .withExtensions(extensions -> {
                     extensions.injectPlanNormalizationRule(
                             session -> new PlainQueryInterceptor((SparkSession) session));
+                    extensions.injectHintResolutionRule(session -> new RequestPlanningLimit(session.sparkContext()));
                     if (adminToken.isPresent()) {
                         SecuritySettings.guardPlans(extensions);
                     }

@@ -2,6 +2,7 @@ package hypercube.gateway.sql;
 
 import hypercube.gateway.access.StatementGuard;
 import hypercube.gateway.access.User;
+import hypercube.gateway.query.RequestPlanningLimit;
 import hypercube.gateway.query.ServerContext;
 import hypercube.spark.fixes.PastedParameter;
 import hypercube.store.error.CodedException;
@@ -33,7 +34,9 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
     @Override
     public LogicalPlan parsePlan(String sql) throws ParseException {
         Matcher explain = EXPLAIN_ANALYZE.matcher(sql);
-        return explain.lookingAt() ? explainAnalyze(sql.substring(explain.end())) : statement(spark.parsePlan(sql));
+        return explain.lookingAt()
+                ? explainAnalyze(sql.substring(explain.end()))
+                : statement(limited().parsePlan(sql));
     }
 
     /** Spark would print a call's arguments into its text, queries and files' bytes among them, and parse it again. */
@@ -49,48 +52,53 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
         }
         ParameterGuard.check(context);
         return statement(
-                spark.parsePlanWithParameters(sql, PastedParameter.allIn(PositionalParameters.inOrder(context))));
+                limited().parsePlanWithParameters(sql, PastedParameter.allIn(PositionalParameters.inOrder(context))));
     }
 
     @Override
     public LogicalPlan parseQuery(String sql) throws ParseException {
-        return checked(spark.parseQuery(sql));
+        return checked(limited().parseQuery(sql));
     }
 
     @Override
     public Expression parseExpression(String sql) throws ParseException {
-        return checked(spark.parseExpression(sql));
+        return checked(limited().parseExpression(sql));
     }
 
     @Override
     public TableIdentifier parseTableIdentifier(String sql) throws ParseException {
-        return spark.parseTableIdentifier(sql);
+        return limited().parseTableIdentifier(sql);
     }
 
     @Override
     public FunctionIdentifier parseFunctionIdentifier(String sql) throws ParseException {
-        return spark.parseFunctionIdentifier(sql);
+        return limited().parseFunctionIdentifier(sql);
     }
 
     /** Our tables are in no database, and {@code catalog.listTables()} has that empty name parsed. */
     @Override
     public Seq<String> parseMultipartIdentifier(String sql) throws ParseException {
-        return sql.isEmpty() ? List$.MODULE$.empty() : spark.parseMultipartIdentifier(sql);
+        return sql.isEmpty() ? List$.MODULE$.empty() : limited().parseMultipartIdentifier(sql);
     }
 
     @Override
     public StructType parseRoutineParam(String sql) throws ParseException {
-        return spark.parseRoutineParam(sql);
+        return limited().parseRoutineParam(sql);
     }
 
     @Override
     public StructType parseTableSchema(String sql) throws ParseException {
-        return spark.parseTableSchema(sql);
+        return limited().parseTableSchema(sql);
     }
 
     @Override
     public DataType parseDataType(String sql) throws ParseException {
-        return spark.parseDataType(sql);
+        return limited().parseDataType(sql);
+    }
+
+    private ParserInterface limited() {
+        RequestPlanningLimit.watchExecution(session.sparkContext());
+        return spark;
     }
 
     private LogicalPlan explainAnalyze(String query) throws ParseException {

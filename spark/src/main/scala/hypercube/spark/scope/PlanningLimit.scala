@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory
 import java.time.Duration
 import java.util.Optional
 import java.util.concurrent.{Callable, ConcurrentHashMap, Executors, TimeUnit}
+import java.util.concurrent.atomic.AtomicLong
 import java.util.function.BooleanSupplier
 
 import scala.annotation.nowarn
@@ -16,13 +17,15 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder
  * Spark's rules and expressions never look at an interrupt, and a regular expression over constants can take years. So
  * such a thread is stopped with `Thread.stop`, and only while it is seen in code that works on nothing but its own plan or
  * values. There it is like the stack overflow that any deep plan can cause. Only the time that is seen there counts, so
- * neither a busy machine, nor loading classes, nor waiting for storage does.
+ * neither a busy machine, nor loading classes, nor waiting for storage does. Where a thread has several limits, its time counts
+ * only against the latest.
  */
 final class PlanningLimit private (limit: Duration, isGivenUp: BooleanSupplier, onExceeded: Runnable)
     extends AutoCloseable {
   import PlanningLimit._
 
   private val thread = Thread.currentThread
+  private val number = limitsMade.incrementAndGet()
   private var seenNanos = processorNanos(thread)
   private var spentNanos = 0L
   private var wasGivenUp = false
@@ -40,7 +43,8 @@ final class PlanningLimit private (limit: Duration, isGivenUp: BooleanSupplier, 
     seenNanos = processorNanos(thread)
     if (!thread.isAlive) watched.remove(this)
     if (watched.contains(this) && seenNanos - before > BusyNanos && mayBeStopped(thread)) {
-      spentNanos += seenNanos - before
+      if (!watched.stream.anyMatch(other => other.thread == thread && other.number > number))
+        spentNanos += seenNanos - before
       if (!isExceeded && spentNanos > limit.toNanos) {
         isExceeded = true
         onExceeded.run()
@@ -69,8 +73,13 @@ object PlanningLimit {
       raw".*\$$\$$Lambda.*").r
 
   private val Planning = (raw"org\.apache\.spark\.(unsafe\.types|sql\.types|sql\.catalyst\.(expressions(?!\.codegen)|" +
-    raw"trees|plans|planning|optimizer|analysis|util))\..*|hypercube\.spark\.(recognise|rules)\..*").r
+    raw"trees|plans|planning|optimizer|analysis|parser|util))\..*|hypercube\.spark\.(recognise|rules)\..*|" +
+    raw"hypercube\.spark\.limits\.ValueSizes.*|org\.antlr\.v4\.runtime\..*").r
 
+  /** A class whose initialiser fails is lost until the process ends, and all parsers share the states that one adds. */
+  private val Unstoppable = Set("<clinit>", "addDFAState", "addDFAEdge", "setPrecedenceStartState")
+
+  private val limitsMade = new AtomicLong
   private val watched = ConcurrentHashMap.newKeySet[PlanningLimit]
 
   Executors
@@ -101,10 +110,9 @@ object PlanningLimit {
 
   private def processorNanos(thread: Thread): Long = ManagementFactory.getThreadMXBean.getThreadCpuTime(thread.getId)
 
-  /** A class whose initialiser fails is lost until the process ends. */
   private def mayBeStopped(thread: Thread): Boolean = {
     val frames = thread.getStackTrace
     frames.iterator.map(_.getClassName).find(!Library.matches(_)).exists(Planning.matches) &&
-    !frames.exists(_.getMethodName == "<clinit>")
+    !frames.exists(frame => Unstoppable(frame.getMethodName))
   }
 }

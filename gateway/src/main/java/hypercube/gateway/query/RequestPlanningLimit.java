@@ -1,0 +1,48 @@
+package hypercube.gateway.query;
+
+import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.internals.ConnectExecution;
+import hypercube.spark.scope.PlanningLimit;
+import hypercube.store.error.CodedException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.apache.spark.SparkContext;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.rules.Rule;
+
+/**
+ * Bounds the planning of a request from its start. A query has a limit of its own, but only once it has been parsed and
+ * analysed, and a statement that needs no workers never becomes one.
+ *
+ * <p>Connect has no hook around an execution, so its limit begins with the parser or with this rule of the analyser.
+ */
+public final class RequestPlanningLimit extends Rule<LogicalPlan> {
+    private static final ThreadLocal<PlanningLimit> OF_EXECUTION = new ThreadLocal<>();
+
+    private final SparkContext spark;
+
+    public RequestPlanningLimit(SparkContext spark) {
+        this.spark = spark;
+    }
+
+    /** Does nothing unless this is an execution's thread. The limit ends with the thread. */
+    public static void watchExecution(SparkContext spark) {
+        if (OF_EXECUTION.get() == null && ConnectExecution.ownsThisThread()) {
+            OF_EXECUTION.set(watch(() -> false, ConnectExecution.ofThisThread(spark)::fail));
+        }
+    }
+
+    /** @param answer tells the client why the request is about to be stopped */
+    public static PlanningLimit watch(BooleanSupplier isGivenUp, Consumer<CodedException> answer) {
+        return PlanningLimit.watch(
+                GatewaySetting.PLANNING_TIMEOUT.duration(ServerContext.current().conf()),
+                isGivenUp,
+                () -> answer.accept(QueryLifecycle.plannedTooLong().exception()));
+    }
+
+    @Override
+    public LogicalPlan apply(LogicalPlan plan) {
+        watchExecution(spark);
+        return plan;
+    }
+}
