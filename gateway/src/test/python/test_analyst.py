@@ -115,7 +115,11 @@ def test_a_session_can_be_made_again_from_its_state(gateway, add_user):
     first.sql("SET TIME ZONE 'Europe/Berlin'")
     state = first.sql("CALL session_state()").collect()
     settings = [row for row in state if row.item.startswith("setting ")]
-    assert [row.item for row in settings] == ["setting spark.hypercube.version", "setting spark.sql.session.timeZone"]
+    assert [row.item for row in settings] == [
+        "setting spark.hypercube.pin",
+        "setting spark.hypercube.version",
+        "setting spark.sql.session.timeZone",
+    ]
     for row in settings:
         second.sql(*row.restore)
     assert second.sql("CALL session_state()").collect() == state
