@@ -140,6 +140,16 @@ class ExcludedRowsTest {
         assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
     }
 
+    @Test
+    void aGroupOfSurvivorsComputesNoColumnThatAnOuterJoinDrops() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10MB");
+        var sql = """
+            SELECT g.src, ratio FROM (SELECT src, 100 DIV min(amount) AS ratio FROM t GROUP BY src) g
+            LEFT JOIN (SELECT src, count(*) AS n FROM t JOIN accounts a ON a.id = dst WHERE amount = 0 GROUP BY src) idle
+            ON idle.src = g.src WHERE n IS NULL""";
+        assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
+    }
+
     /** A failed job stops the parts of its query a moment later, so the join is kept waiting for longer than that. */
     @Test
     void anErrorInMeasuringAnInputDoesNotStopTheQuery() {

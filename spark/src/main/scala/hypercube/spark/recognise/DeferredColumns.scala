@@ -39,6 +39,15 @@ private[spark] final case class DeferredColumns(rows: LogicalPlan, deferred: Seq
 private[spark] object DeferredColumns {
   def of(plan: LogicalPlan): DeferredColumns = split(plan, AttributeSet.empty)
 
+  /** The same join of groups, with those of their columns that may fail computed after it. It must keep its left columns. */
+  def afterJoin(join: Join): LogicalPlan = join.left match {
+    case groups: Aggregate =>
+      val split = ofGroups(groups, join.references)
+      val isApart = groups.outputSet.intersect(join.right.outputSet).isEmpty
+      if (split.deferred.nonEmpty && isApart) split.over(join.copy(left = split.rows), join.output) else join
+    case _ => join
+  }
+
   /** @param read the columns that the operators above read within the plan, and which therefore stay */
   private def split(plan: LogicalPlan, read: AttributeSet): DeferredColumns = plan match {
     case Project(columns, child) =>
