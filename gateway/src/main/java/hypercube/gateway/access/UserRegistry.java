@@ -26,6 +26,9 @@ import org.apache.hadoop.fs.Path;
  *
  * <p>Requests are checked against a copy in memory. A copy that could not be refreshed for a while may still hold a
  * revoked token, so then only {@code admin} gets in.
+ *
+ * <p>Gateways share no lock, so no change writes back what it has read. A limit that is changed has a file of its own,
+ * which is named after the token's hash and so ends with that token.
  */
 public final class UserRegistry {
     private static final User ADMIN = User.operator("admin");
@@ -34,18 +37,25 @@ public final class UserRegistry {
     private static final int SECRET_BYTES = 24;
     private static final Pattern SECRET = Pattern.compile("(?<=\\.)[0-9a-f]{" + 2 * SECRET_BYTES + "}");
     private static final String HIDDEN = "[token]";
+    private static final String QUERIES = ".queries";
+    private static final String ROWS = ".rows";
 
     private record StoredUser(User user, String tokenHash) {}
 
-    private record Copy(Map<String, StoredUser> byName, Map<String, Long> modifiedMillis, long readNanos) {}
+    private record StoredText(String text, long modifiedMillis) {}
+
+    private record Copy(Map<String, StoredUser> byName, long readNanos) {}
 
     private final Path folder;
+    private final Path limitsFolder;
+    private final Map<String, StoredText> textsByFileName = new HashMap<>();
     private final String adminToken;
     private final String adminHash;
-    private volatile Copy copy = new Copy(Map.of(), Map.of(), System.nanoTime() - TRUSTED.toNanos());
+    private volatile Copy copy = new Copy(Map.of(), System.nanoTime() - TRUSTED.toNanos());
 
     public UserRegistry(Path folder, String adminToken) {
         this.folder = folder;
+        this.limitsFolder = new Path(folder, ".limits");
         this.adminToken = adminToken;
         this.adminHash = hash(adminToken);
     }
@@ -96,44 +106,86 @@ public final class UserRegistry {
         var secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);
         String token = user.name() + "." + HexFormat.of().formatHex(secret);
-        write(new StoredUser(user, hash(token)));
+        Optional<StoredUser> old = Optional.ofNullable(copy.byName().get(user.name()));
+        write(file(user.name()), Json.write(new StoredUser(user, hash(token))));
+        if (old.isPresent()) {
+            deleteLimits(old.get());
+        }
+        refresh();
         return token;
     }
 
-    /** Keeps the token. */
+    /** Changes only the limits, and keeps the token. */
     public synchronized User change(String name, UnaryOperator<User> change) throws IOException {
         StoredUser old = existing(name);
         User user = change.apply(old.user());
-        write(new StoredUser(user, old.tokenHash()));
-        return user;
-    }
-
-    public synchronized User revoke(String name) throws IOException {
-        User user = existing(name).user();
-        GatewayFiles.of(folder).delete(file(name), false);
+        if (user.queries() != old.user().queries()) {
+            write(limitFile(old, QUERIES), Integer.toString(user.queries()));
+        }
+        if (user.estimatedRows() != old.user().estimatedRows()) {
+            write(limitFile(old, ROWS), Long.toString(user.estimatedRows()));
+        }
         refresh();
         return user;
     }
 
-    public synchronized void refresh() throws IOException {
-        long startNanos = System.nanoTime();
-        var byName = new HashMap<String, StoredUser>();
-        var modifiedMillis = new HashMap<String, Long>();
-        for (FileStatus file : list()) {
-            String name = file.getPath().getName();
-            boolean same = Long.valueOf(file.getModificationTime())
-                    .equals(copy.modifiedMillis().get(name));
-            byName.put(name, same ? copy.byName().get(name) : read(file.getPath()));
-            modifiedMillis.put(name, file.getModificationTime());
-        }
-        copy = new Copy(byName, modifiedMillis, startNanos);
+    public synchronized User revoke(String name) throws IOException {
+        StoredUser old = existing(name);
+        GatewayFiles.of(folder).delete(file(name), false);
+        deleteLimits(old);
+        refresh();
+        return old.user();
     }
 
-    private FileStatus[] list() throws IOException {
+    public synchronized void refresh() throws IOException {
+        long startNanos = System.nanoTime();
+        Map<String, String> limits = readAll(limitsFolder);
+        Map<String, String> users = readAll(folder);
+        textsByFileName.keySet().removeIf(name -> !limits.containsKey(name) && !users.containsKey(name));
+        var byName = new HashMap<String, StoredUser>();
+        users.forEach((name, text) -> byName.put(name, limited(Json.read(text, StoredUser.class), limits)));
+        copy = new Copy(byName, startNanos);
+    }
+
+    private static StoredUser limited(StoredUser added, Map<String, String> limits) {
+        User user = added.user();
+        String queries = limits.get(added.tokenHash() + QUERIES);
+        String rows = limits.get(added.tokenHash() + ROWS);
+        return new StoredUser(
+                new User(
+                        user.name(),
+                        user.role(),
+                        queries == null ? user.queries() : Integer.parseInt(queries),
+                        rows == null ? user.estimatedRows() : Long.parseLong(rows)),
+                added.tokenHash());
+    }
+
+    /** The texts of a folder's files, by their names. Only those that have changed are read again. */
+    private Map<String, String> readAll(Path parent) throws IOException {
+        var texts = new HashMap<String, String>();
+        for (FileStatus file : list(parent)) {
+            String name = file.getPath().getName();
+            StoredText known = textsByFileName.get(name);
+            if (known == null || known.modifiedMillis() != file.getModificationTime()) {
+                byte[] bytes;
+                try {
+                    bytes = GatewayFiles.read(file.getPath(), 0, MAX_FILE_BYTES);
+                } catch (FileNotFoundException justRevoked) {
+                    continue;
+                }
+                known = new StoredText(new String(bytes, StandardCharsets.UTF_8), file.getModificationTime());
+                textsByFileName.put(name, known);
+            }
+            texts.put(name, known.text());
+        }
+        return texts;
+    }
+
+    private static FileStatus[] list(Path parent) throws IOException {
         try {
-            return GatewayFiles.of(folder)
-                    .listStatus(folder, file -> !file.getName().startsWith("."));
-        } catch (FileNotFoundException noUsersYet) {
+            return GatewayFiles.of(parent)
+                    .listStatus(parent, file -> !file.getName().startsWith("."));
+        } catch (FileNotFoundException noneYet) {
             return new FileStatus[0];
         }
     }
@@ -144,14 +196,20 @@ public final class UserRegistry {
                 .orElseThrow(() -> new CodedException(ErrorCode.BAD_OPTION, "There is no user '" + name + "'."));
     }
 
-    private void write(StoredUser entry) throws IOException {
-        String name = entry.user().name();
-        GatewayFiles.replace(file(name), Json.write(entry));
+    private void write(Path file, String text) throws IOException {
+        GatewayFiles.replace(file, text);
         // Two writes in one millisecond look alike in a listing.
-        var modifiedMillis = new HashMap<>(copy.modifiedMillis());
-        modifiedMillis.remove(name);
-        copy = new Copy(copy.byName(), modifiedMillis, copy.readNanos());
-        refresh();
+        textsByFileName.remove(file.getName());
+    }
+
+    private Path limitFile(StoredUser entry, String limit) {
+        return new Path(limitsFolder, entry.tokenHash() + limit);
+    }
+
+    private void deleteLimits(StoredUser entry) throws IOException {
+        for (String limit : List.of(QUERIES, ROWS)) {
+            GatewayFiles.of(folder).delete(limitFile(entry, limit), false);
+        }
     }
 
     private Path file(String name) {
@@ -162,11 +220,6 @@ public final class UserRegistry {
                             .formatted(name));
         }
         return new Path(folder, name);
-    }
-
-    private static StoredUser read(Path file) throws IOException {
-        return Json.read(
-                new String(GatewayFiles.read(file, 0, MAX_FILE_BYTES), StandardCharsets.UTF_8), StoredUser.class);
     }
 
     static String hash(String token) {

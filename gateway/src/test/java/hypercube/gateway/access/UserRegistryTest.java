@@ -1,0 +1,69 @@
+package hypercube.gateway.access;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import hypercube.store.error.CodedException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two gateways change one user at once. */
+class UserRegistryTest {
+    private UserRegistry here;
+    private UserRegistry there;
+    private String token;
+
+    @BeforeEach
+    void addAnn(@TempDir Path folder) throws IOException {
+        var users = new org.apache.hadoop.fs.Path(folder.toUri());
+        here = new UserRegistry(users, "secret");
+        there = new UserRegistry(users, "secret");
+        token = here.add(ann(4, 100));
+    }
+
+    @Test
+    void aLimitBringsNoRevokedTokenBack() throws IOException {
+        limitAround(() -> there.revoke("ann"));
+        for (var gateway : List.of(here, there)) {
+            assertThrows(CodedException.class, () -> gateway.authenticate(token));
+        }
+    }
+
+    @Test
+    void aLimitUndoesNoNewToken() throws IOException {
+        var tokens = new ArrayList<String>();
+        limitAround(() -> tokens.add(there.add(ann(2, 50))));
+        for (var gateway : List.of(here, there)) {
+            assertThrows(CodedException.class, () -> gateway.authenticate(token));
+            assertEquals(ann(2, 50), gateway.authenticate(tokens.get(0)));
+        }
+    }
+
+    @Test
+    void oneLimitUndoesNoOther() throws IOException {
+        limitAround(() -> there.change("ann", old -> ann(old.queries(), 7)));
+        for (var gateway : List.of(here, there)) {
+            assertEquals(ann(9, 7), gateway.authenticate(token));
+        }
+    }
+
+    /** The other change comes after this one has read the user, and before it writes. */
+    private void limitAround(Executable other) throws IOException {
+        here.change("ann", old -> {
+            assertDoesNotThrow(other);
+            return ann(9, old.estimatedRows());
+        });
+        there.refresh();
+    }
+
+    private static User ann(int queries, long rows) {
+        return new User("ann", UserRole.ANALYST, queries, rows);
+    }
+}
