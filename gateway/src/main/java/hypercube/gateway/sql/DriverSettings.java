@@ -14,6 +14,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
 import org.apache.spark.serializer.JavaSerializer;
+import org.apache.spark.sql.hypercube.CheckedLz4Codec;
+import org.apache.spark.sql.hypercube.CheckedShuffles;
+import org.apache.spark.sql.hypercube.DamagedBlocksPlugin;
 
 /** Makes a Spark driver ours, in the embedded mode and in a gateway alike. What is already set stays, but for the serializer. */
 public final class DriverSettings {
@@ -22,6 +25,14 @@ public final class DriverSettings {
             Map.entry("spark.sql.session.timeZone", "UTC"),
             // The GreedyTaskPlugin decides which errors an executor survives.
             Map.entry("spark.executor.killOnFatalError.depth", "0"),
+            // Whatever Spark keeps in scratch files has checksums and an end mark, so that damage reaches no answer.
+            Map.entry("spark.io.compression.codec", CheckedLz4Codec.class.getName()),
+            Map.entry("spark.rdd.compress", "true"),
+            Map.entry("spark.shuffle.manager", CheckedShuffles.class.getName()),
+            // Spark's other writer takes a lost file for an empty partition. It would save sorting by partition, so
+            // raise
+            // this only when Spark checks those files. See journal/bug-damaged-scratch-files.md.
+            Map.entry("spark.shuffle.sort.bypassMergeThreshold", "0"),
             Map.entry("spark.hadoop.fs.hdfs.impl", VerifiedHdfs.class.getName()),
             // On, it saves a shuffle after some unions, a gain that we have not measured. But Spark can lose rows
             // when it relies on the partitioning of a union whose exchanges it reuses. Turn it on only with a Spark
@@ -62,7 +73,13 @@ public final class DriverSettings {
         DEFAULTS.forEach(conf::setIfMissing);
         // Kryo cannot write the records that loads and results are described by. Rows never pass through either.
         conf.set("spark.serializer", JavaSerializer.class.getName());
-        conf.set("spark.plugins", GreedyTaskPlugin.class.getName() + "," + conf.get("spark.plugins", ""));
+        conf.set(
+                "spark.plugins",
+                String.join(
+                        ",",
+                        GreedyTaskPlugin.class.getName(),
+                        DamagedBlocksPlugin.class.getName(),
+                        conf.get("spark.plugins", "")));
         VersionCatalog.settings(GatewaySetting.STORE.text(conf), GatewayCatalog.class)
                 .forEach(conf::set);
         String ours = Stream.of(

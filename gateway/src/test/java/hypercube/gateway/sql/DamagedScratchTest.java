@@ -1,0 +1,169 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import hypercube.gateway.client.SessionFactory;
+import hypercube.gateway.internals.BlockServer;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.function.MapFunction;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.storage.StorageLevel;
+import org.apache.spark.storage.TempLocalBlockId;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Under a gateway's settings, what Spark has in damaged scratch files is computed again. */
+@Tag("slow")
+class DamagedScratchTest {
+    private static final long ROWS = 20_000;
+    private static final long SUM = ROWS * (ROWS - 1) / 2;
+
+    private static SparkSession session;
+
+    enum Damage {
+        EMPTIED,
+        HALVED,
+        FLIPPED;
+
+        void strike(File file) throws IOException {
+            try (var bytes = new RandomAccessFile(file, "rw")) {
+                long middle = bytes.length() / 2;
+                if (this == FLIPPED) {
+                    bytes.seek(middle);
+                    int old = bytes.read();
+                    bytes.seek(middle);
+                    bytes.write(old ^ 1);
+                } else {
+                    bytes.setLength(this == HALVED ? middle : 0);
+                }
+            }
+        }
+    }
+
+    @BeforeAll
+    static void start(@TempDir Path home) {
+        System.setProperty("spark.master", "local[2, 2]");
+        session = SessionFactory.embedded(home);
+    }
+
+    @AfterAll
+    static void stop() {
+        session.stop();
+        System.clearProperty("spark.master");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void storedRows(Damage damage) throws IOException {
+        var rows = session.range(0, ROWS, 1, 1).toJavaRDD().persist(StorageLevel.DISK_ONLY());
+        assertEquals(SUM, sum(rows));
+        damage.strike(filesNamed("rdd_" + rows.id() + "_0").get(0));
+        assertEquals(SUM, sum(rows));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aShuffle(Damage damage) throws IOException {
+        var rows = shuffled();
+        damage.strike(newest("shuffle_.*\\.data"));
+        assertEquals(SUM, sum(rows));
+    }
+
+    /** The reducer reads all the partitions as one block. */
+    @Test
+    void aShuffleThatEndsBetweenTwoPartitions() throws IOException {
+        var rows = shuffled();
+        long endOfFirst = ByteBuffer.wrap(
+                        Files.readAllBytes(newest("shuffle_.*\\.index").toPath()))
+                .getLong(8);
+        try (var data = new RandomAccessFile(newest("shuffle_.*\\.data"), "rw")) {
+            data.setLength(endOfFirst);
+        }
+        assertEquals(SUM, sum(rows));
+    }
+
+    @Test
+    void filesThatGoWhileAShuffleIsWritten() {
+        MapFunction<Long, Long> deleting = id -> {
+            if (id == ROWS - 1) {
+                filesNamed("temp_shuffle_.*").forEach(File::delete);
+            }
+            return id;
+        };
+        assertEquals(
+                SUM,
+                sum(session.range(0, ROWS, 1, 1)
+                        .map(deleting, Encoders.LONG())
+                        .repartition(4)
+                        .toJavaRDD()));
+    }
+
+    @Test
+    void everyCutAndEveryFlipIsNoticedOrHarmless() throws IOException {
+        var streams = SparkEnv.get().serializerManager();
+        var block = new TempLocalBlockId(null);
+        byte[] text = "one round, and one round only".repeat(3).getBytes();
+        var written = new ByteArrayOutputStream();
+        try (var out = streams.wrapForCompression(block, written)) {
+            out.write(text);
+        }
+        for (int at = 0; at < written.size(); at++) {
+            byte[] flipped = written.toByteArray();
+            flipped[at] ^= 1;
+            for (byte[] damaged : List.of(flipped, Arrays.copyOf(written.toByteArray(), at))) {
+                try (var in = streams.wrapForCompression(block, new ByteArrayInputStream(damaged))) {
+                    assertArrayEquals(text, in.readAllBytes());
+                } catch (IOException noticed) {
+                    assertFalse(noticed instanceof EOFException, "Spark would take it for the end");
+                }
+            }
+        }
+    }
+
+    private static JavaRDD<Long> shuffled() {
+        var rows = session.range(0, ROWS, 1, 1).hint("rebalance", "id").toJavaRDD();
+        assertEquals(SUM, sum(rows));
+        return rows;
+    }
+
+    private static long sum(JavaRDD<Long> rows) {
+        return rows.fold(0L, Long::sum);
+    }
+
+    private static File newest(String pattern) {
+        return filesNamed(pattern).stream()
+                .max((one, other) -> Long.compare(mapOf(one), mapOf(other)))
+                .orElseThrow();
+    }
+
+    private static long mapOf(File shuffleFile) {
+        return Long.parseLong(shuffleFile.getName().split("_")[2]);
+    }
+
+    private static List<File> filesNamed(String pattern) {
+        return FileUtils.listFiles(BlockServer.foldersHere().get(0), null, true).stream()
+                .filter(file -> file.getName().matches(pattern))
+                .toList();
+    }
+}

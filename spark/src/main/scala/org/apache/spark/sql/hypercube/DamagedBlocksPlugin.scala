@@ -1,0 +1,41 @@
+package org.apache.spark.sql.hypercube
+
+import java.io.OutputStream
+
+import scala.util.{Try, Using}
+
+import org.apache.commons.lang3.exception.ExceptionUtils
+import org.apache.spark.{ExceptionFailure, SparkEnv, TaskFailedReason}
+import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, SparkPlugin}
+import org.apache.spark.storage.{BlockId, BlockManager}
+
+/**
+ * When a task has met damaged bytes, drops the executor's damaged stored rows before the task is tried again. It then reads
+ * another copy, or computes them anew. Spark would read the same file on every attempt.
+ */
+final class DamagedBlocksPlugin extends SparkPlugin {
+  override def driverPlugin: DriverPlugin = null
+
+  override def executorPlugin: ExecutorPlugin = new ExecutorPlugin {
+    override def onTaskFailed(reason: TaskFailedReason): Unit = reason match {
+      case failure: ExceptionFailure if failure.exception.exists(isDamage) =>
+        val blocks = SparkEnv.get.blockManager
+        // The reader of a stream does not know which block it has.
+        blocks.diskBlockManager.getAllBlocks().filter(isDamaged(blocks, _)).foreach(blocks.removeBlock(_))
+      case _ =>
+    }
+  }
+
+  private def isDamage(failure: Throwable) = ExceptionUtils.indexOfType(failure, classOf[DamagedBytesException]) >= 0
+
+  /** A block has a size on disk once it is whole. */
+  private def isDamaged(blocks: BlockManager, block: BlockId): Boolean =
+    block.isRDD && blocks.getStatus(block).exists(_.diskSize > 0) && Try {
+      blocks.getLocalBytes(block).foreach { bytes =>
+        try {
+          val rows = blocks.serializerManager.wrapForCompression(block, bytes.toInputStream())
+          Using.resource(rows)(_.transferTo(OutputStream.nullOutputStream))
+        } finally blocks.releaseLockAndDispose(block, bytes)
+      }
+    }.isFailure
+}
