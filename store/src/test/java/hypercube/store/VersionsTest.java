@@ -106,7 +106,7 @@ class VersionsTest {
     }
 
     @Test
-    void aHeldVersionCostsTheDiskNothingAndTheLatestTwoCalls() throws IOException {
+    void aHeldVersionCostsTheDiskNothingAndTheLatestThreeCalls() throws IOException {
         List<String> calls = new ArrayList<>();
         Interrupted record = (call, proceed) -> {
             calls.add(call);
@@ -121,7 +121,7 @@ class VersionsTest {
             gateway.pinLatest().orElseThrow().close();
             assertEquals(
                     contents, gateway.snapshots().read(first.version().tables().get("a")));
-            assertEquals(List.of("catchUp[versions]", "exists[versions/2]"), calls);
+            assertEquals(List.of("catchUp[versions]", "modified[versions/1]", "exists[versions/2]"), calls);
             assertEquals(it.store().snapshots().read(first.version().tables().get("a")), contents);
         }
     }

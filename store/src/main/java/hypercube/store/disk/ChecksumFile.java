@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.zip.CRC32;
 
 /**
@@ -17,11 +18,17 @@ final class ChecksumFile extends OutputStream {
 
     private final ByteArrayOutputStream contents = new ByteArrayOutputStream();
     private final CRC32 chunk = new CRC32();
+    private final int chunkBytes;
     private int filled;
 
     ChecksumFile() {
+        this(CHUNK_BYTES);
+    }
+
+    private ChecksumFile(int chunkBytes) {
+        this.chunkBytes = chunkBytes;
         contents.writeBytes(MAGIC);
-        append(CHUNK_BYTES);
+        append(chunkBytes);
     }
 
     static Path beside(Path file) {
@@ -33,10 +40,17 @@ final class ChecksumFile extends OutputStream {
         return name.startsWith(".") && name.endsWith(".crc");
     }
 
-    static byte[] of(byte[] bytes) {
-        var checksums = new ChecksumFile();
-        checksums.write(bytes, 0, bytes.length);
-        return checksums.finish();
+    /** Hadoop's own tools make the checksums anew when they copy a file, and choose another size of chunk. */
+    static boolean matches(byte[] checksums, byte[] bytes) {
+        int chunkBytes = checksums.length < MAGIC.length + Integer.BYTES
+                ? 0
+                : ByteBuffer.wrap(checksums).getInt(MAGIC.length);
+        if (chunkBytes <= 0) {
+            return false;
+        }
+        var expected = new ChecksumFile(chunkBytes);
+        expected.write(bytes, 0, bytes.length);
+        return Arrays.equals(checksums, expected.finish());
     }
 
     @Override
@@ -47,10 +61,10 @@ final class ChecksumFile extends OutputStream {
     @Override
     public void write(byte[] bytes, int offset, int length) {
         for (int done = 0, count; done < length; done += count) {
-            count = Math.min(length - done, CHUNK_BYTES - filled);
+            count = Math.min(length - done, chunkBytes - filled);
             chunk.update(bytes, offset + done, count);
             filled += count;
-            if (filled == CHUNK_BYTES) {
+            if (filled == chunkBytes) {
                 endChunk();
             }
         }

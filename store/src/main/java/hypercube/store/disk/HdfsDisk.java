@@ -10,6 +10,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
@@ -26,8 +27,13 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
     private static final int BUFFER_BYTES = 1 << 16;
 
     @Override
-    public boolean exists(String name) throws IOException {
-        return hdfs().exists(path(name));
+    public Optional<Instant> modified(String name) throws IOException {
+        try {
+            return Optional.of(
+                    Instant.ofEpochMilli(hdfs().getFileStatus(path(name)).getModificationTime()));
+        } catch (FileNotFoundException absent) {
+            return Optional.empty();
+        }
     }
 
     @Override

@@ -11,8 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,12 +39,11 @@ final class LocalDisk implements StoreDisk {
     }
 
     @Override
-    public boolean exists(String name) throws IOException {
+    public Optional<Instant> modified(String name) throws IOException {
         try {
-            Files.getLastModifiedTime(root.resolve(name)); // Files.exists would take an I/O error for absence.
-            return true;
+            return Optional.of(Files.getLastModifiedTime(root.resolve(name)).toInstant());
         } catch (NoSuchFileException absent) {
-            return false;
+            return Optional.empty();
         }
     }
 
@@ -56,7 +55,7 @@ final class LocalDisk implements StoreDisk {
             bytes = in.readAllBytes();
         }
         try {
-            if (!Arrays.equals(Files.readAllBytes(ChecksumFile.beside(path)), ChecksumFile.of(bytes))) {
+            if (!ChecksumFile.matches(Files.readAllBytes(ChecksumFile.beside(path)), bytes)) {
                 throw new ChecksumException(path + " fails its checksums", 0);
             }
         } catch (NoSuchFileException unverified) {

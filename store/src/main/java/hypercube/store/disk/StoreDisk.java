@@ -33,7 +33,12 @@ public interface StoreDisk {
         return new Path(root(), name);
     }
 
-    boolean exists(String name) throws IOException;
+    /** When a file last changed, by the disk's own clock. Empty if it is missing. */
+    Optional<Instant> modified(String name) throws IOException;
+
+    default boolean exists(String name) throws IOException {
+        return modified(name).isPresent();
+    }
 
     /** A file that fails its checksums is a {@link org.apache.hadoop.fs.ChecksumException}. */
     byte[] read(String name) throws IOException;

@@ -4,19 +4,21 @@ import hypercube.store.disk.StoreDisk;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 
 /**
  * The published versions: {@code versions/N} is the manifest of N, and {@code expired/N} says that its data may be
- * gone. A manifest is never changed or deleted. So it can be cached for good, its key is remembered, and a load that
- * slept through newer versions can never take the number of an expired one.
+ * gone. The store never changes or deletes a manifest. So it can be cached, its key is remembered, and a load that slept
+ * through newer versions can never take the number of an expired one. Only an operator who restores a backup does, which
+ * shows in the newest manifest's time.
  */
 public final class VersionHistory {
     static final String VERSIONS = "versions";
@@ -24,24 +26,47 @@ public final class VersionHistory {
 
     private final StoreDisk disk;
     private final Map<Long, LoadVersion> manifests = new ConcurrentHashMap<>();
-    private final AtomicLong newestSeen = new AtomicLong();
+    private final AtomicReference<SeenManifest> newestSeen = new AtomicReference<>(SeenManifest.NONE);
+
+    private record SeenManifest(long number, Optional<Instant> modified) {
+        static final SeenManifest NONE = new SeenManifest(0, Optional.empty());
+    }
 
     public VersionHistory(StoreDisk disk) {
         this.disk = disk;
     }
 
-    /** The latest version's number, or 0. Costs two calls to the disk unless a load was published since the last call. */
+    /** The latest version's number, or 0. Costs three calls to the disk unless a load was published since the last call. */
     public long latest() throws IOException {
         disk.catchUp(VERSIONS);
-        long seen = newestSeen.get();
+        long seen = newestStillThere();
         long latest = seen > 0 ? seen : numbersIn(VERSIONS).stream().reduce(0L, Math::max);
         while (disk.exists(manifestOf(latest + 1))) {
             latest++;
         }
         if (latest > seen) {
             disk.catchUp(VERSIONS); // Nobody may read a version that a crash could still take back.
+            var found = new SeenManifest(latest, disk.modified(manifestOf(latest)));
+            newestSeen.updateAndGet(known -> known.number() > found.number() ? known : found);
         }
-        return newestSeen.accumulateAndGet(latest, Math::max);
+        return latest;
+    }
+
+    /** The newest version that has been seen. If a backup has been restored since, all is forgotten, and it is 0. */
+    private long newestStillThere() throws IOException {
+        SeenManifest seen = newestSeen.get();
+        if (seen.number() == 0
+                || seen.modified().isPresent() && seen.modified().equals(disk.modified(manifestOf(seen.number())))) {
+            return seen.number();
+        }
+        manifests.clear();
+        newestSeen.compareAndSet(seen, SeenManifest.NONE);
+        return 0;
+    }
+
+    /** False if this version was read before a backup was restored. It does not ask the disk. */
+    boolean remembers(LoadVersion version) {
+        return version.equals(manifests.get(version.number()));
     }
 
     public Optional<LoadVersion> latestVersion() throws IOException {
@@ -51,7 +76,7 @@ public final class VersionHistory {
 
     /** A version that has not expired. */
     public LoadVersion readable(long number) throws IOException {
-        if (number < 1 || (number > newestSeen.get() && number > latest())) {
+        if (number < 1 || (number > newestStillThere() && number > latest())) {
             long latest = latest();
             String instead = latest == 0 ? "nothing has been loaded yet" : "the latest is " + latest;
             throw new CodedException(

@@ -44,7 +44,7 @@ public final class VersionPins {
     /** Costs nothing if this process has pinned the version already. */
     public VersionPin pin(long number) throws IOException {
         SharedPin shared = shares.get(number);
-        if (shared != null && shared.join()) {
+        if (shared != null && history.remembers(shared.version()) && shared.join()) {
             return shareOf(shared);
         }
         history.readable(number);

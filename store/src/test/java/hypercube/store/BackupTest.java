@@ -1,0 +1,83 @@
+package hypercube.store;
+
+import static hypercube.store.LoadSpec.Mode.APPEND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The backup has the first day's load, and the store the second's too. */
+@Tag("slow")
+class BackupTest {
+    @TempDir
+    Path folder;
+
+    private Fixture it;
+    private File store;
+    private File backup;
+
+    @BeforeEach
+    void backUpBetweenTwoLoads() throws IOException {
+        it = Fixture.in(folder);
+        store = folder.resolve("store").toFile();
+        backup = folder.resolve("backup").toFile();
+        load(it.store(), 1);
+        FileUtils.copyDirectory(store, backup);
+        load(it.store(), 2);
+        assertEquals(List.of("[1]", "[2]"), it.rows("FROM t"));
+    }
+
+    @Test
+    void aLoadThatTheRestoreUndidIsSavedAgain() throws IOException {
+        restore();
+        load(it.store(), 2);
+        assertEquals(2, anotherProcess().latest().orElseThrow().number());
+        assertEquals(List.of("[1]", "[2]"), it.rows("FROM t"));
+    }
+
+    @Test
+    void aNumberThatAnotherProcessUsedAgainIsReadAnew() throws IOException {
+        try (var held = it.store().pin(2)) {
+            restore();
+            load(anotherProcess(), 3);
+            assertEquals(List.of("[1]", "[3]"), it.rows("FROM t"));
+            load(it.store(), 4);
+            assertEquals(List.of("[1]", "[3]", "[4]"), it.rows("FROM t"));
+        }
+    }
+
+    @Test
+    void aCopyByHadoopsToolsIsRead() throws IOException {
+        var settings = new Configuration();
+        var local = FileSystem.getLocal(settings);
+        var copy = new org.apache.hadoop.fs.Path(folder.resolve("copy").toUri());
+        FileUtil.copy(local, new org.apache.hadoop.fs.Path(backup.toURI()), local, copy, false, settings);
+        assertEquals(
+                List.of("[1]"),
+                Fixture.at(folder.resolve("copy").toString(), folder).rows("FROM t"));
+    }
+
+    private void load(Store into, int day) {
+        into.load(it.spark(), Fixture.request(APPEND, "day" + day, "t=" + it.csv("day\n" + day + "\n")));
+    }
+
+    private void restore() throws IOException {
+        FileUtils.deleteDirectory(store);
+        FileUtils.copyDirectory(backup, store);
+    }
+
+    private Store anotherProcess() {
+        return new Store(it.disk(), Duration.ofMinutes(5));
+    }
+}
