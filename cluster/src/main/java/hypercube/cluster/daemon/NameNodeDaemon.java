@@ -1,5 +1,6 @@
 package hypercube.cluster.daemon;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.report.DaemonHealth;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import org.apache.commons.lang3.ArrayUtils;
@@ -92,13 +94,6 @@ public final class NameNodeDaemon implements Daemon {
         var jmx = new HdfsJmxClient(context, Port.NAMENODE_WEB);
         var state = jmx.read("NameNode", "NameNodeStatus").path("State").asText();
         var files = jmx.read("NameNode", "FSNamesystemState");
-        int storage = context.spec().with(DaemonRole.DATANODE).size();
-        int live = Math.max(
-                0,
-                files.path("NumLiveDataNodes").asInt()
-                        - files.path("NumStaleDataNodes").asInt());
-        long lacking = files.path("LowRedundancyBlocks").asLong()
-                + files.path("PendingReconstructionBlocks").asLong();
         boolean leads = state.equals("active");
         DaemonHealth health;
         if (!leads && !state.equals("standby")) {
@@ -107,15 +102,34 @@ public final class NameNodeDaemon implements Daemon {
             safeMode.stillOn(files.path("NumLiveDataNodes").asInt());
             health = DaemonHealth.of(
                     DaemonHealth.State.JOINING, "in safe mode until DataNodes have reported all blocks");
-        } else if (live < storage) {
-            health =
-                    DaemonHealth.of(DaemonHealth.State.MENDING, "it hears %d of %d DataNodes".formatted(live, storage));
-        } else if (leads && lacking > 0) {
-            health = DaemonHealth.of(DaemonHealth.State.MENDING, "%d blocks lack a copy".formatted(lacking));
         } else {
-            health = DaemonHealth.UP;
+            health = ofBlocks(files, context.spec().with(DaemonRole.DATANODE).size(), leads);
         }
         return leads ? health.leading() : health;
+    }
+
+    /**
+     * A DataNode that has fallen silent counts as holding its copies until it is declared dead. That matters also if the
+     * cluster file no longer names it.
+     */
+    static DaemonHealth ofBlocks(JsonNode files, int storage, boolean leads) {
+        int silent = files.path("NumStaleDataNodes").asInt();
+        int live = Math.max(0, files.path("NumLiveDataNodes").asInt() - silent);
+        long lacking = files.path("LowRedundancyBlocks").asLong()
+                + files.path("PendingReconstructionBlocks").asLong();
+        var wants = new ArrayList<String>();
+        if (live < storage) {
+            wants.add("it hears %d of %d DataNodes".formatted(live, storage));
+        }
+        if (silent > 0) {
+            wants.add("the copies on %d silent DataNodes are in doubt".formatted(silent));
+        }
+        if (leads && lacking > 0) {
+            wants.add("%d blocks lack a copy".formatted(lacking));
+        }
+        return wants.isEmpty()
+                ? DaemonHealth.UP
+                : DaemonHealth.of(DaemonHealth.State.MENDING, String.join("; ", wants));
     }
 
     @Override
