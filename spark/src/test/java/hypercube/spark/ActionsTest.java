@@ -7,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Named.named;
 
+import com.google.common.collect.Lists;
 import hypercube.spark.fixes.SparkFixesExtension;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -17,8 +19,10 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.rdd.DeterministicLevel;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Observation;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -33,6 +37,7 @@ import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.FilterExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -183,6 +188,26 @@ class ActionsTest {
                 .map(row -> row.getLong(0))
                 .sorted();
         assertTrue(EXPECTED.equals(found.toList()));
+    }
+
+    /** The rows come in another order for each split, as a block's may. */
+    @Test
+    void randomSplitsOfRowsThatDifferOnlyInAMapGiveEveryRowOnce() {
+        var rows = spark.sql(
+                        "SELECT a.id % 3 AS k, map('id', a.id) AS m FROM range(1000) a JOIN range(1000) b ON a.id = b.id")
+                .repartition(1)
+                .mapPartitions(
+                        (MapPartitionsFunction<Row, Row>) all -> {
+                            var shuffled = Lists.newArrayList(all);
+                            Collections.shuffle(shuffled);
+                            return shuffled.iterator();
+                        },
+                        Encoders.row(StructType.fromDDL("k BIGINT, m MAP<STRING, BIGINT>")));
+        var found = Stream.of(rows.randomSplit(new double[] {1, 1}, 7))
+                .flatMap(part -> part.collectAsList().stream())
+                .map(row -> row.<String, Long>getJavaMap(1).get("id"))
+                .sorted();
+        assertTrue(EXPECTED.subList(0, 1000).equals(found.toList()));
     }
 
     /** A gateway gives each request a scope, and the cache outlives the first. */

@@ -1,12 +1,14 @@
 package hypercube.spark.rules
 
 import hypercube.spark.recognise.{CubeJoin, Materialized}
+import org.apache.spark.sql.catalyst.expressions.{Ascending, SortOrder}
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, Project, RepartitionByExpression, Sample, Sort}
 import org.apache.spark.sql.catalyst.rules.Rule
 
 /**
  * `randomSplit` sorts each partition, and trusts it to hold the same rows for every split. A block fills its partitions
  * differently each time, and so may change how adaptive execution merges any above it. So the rows are dealt out by hash.
+ * Spark's sort leaves maps out, so its ties are broken too.
  */
 private[spark] object HashBeforeRandomSplit extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan.transformUp { case sample: Sample =>
@@ -16,7 +18,8 @@ private[spark] object HashBeforeRandomSplit extends Rule[LogicalPlan] {
   private def hashedBelowSort(plan: LogicalPlan): LogicalPlan = plan match {
     case _: Project => plan.mapChildren(hashedBelowSort)
     case sort: Sort if !sort.global && varies(sort.child) =>
-      sort.mapChildren(RepartitionByExpression(sort.order.map(_.child), _, Some(conf.numShufflePartitions)))
+      val hashed = RepartitionByExpression(sort.order.map(_.child), sort.child, Some(conf.numShufflePartitions))
+      sort.copy(order = sort.order :+ SortOrder(RowBytes(sort.output), Ascending), child = hashed)
     case _ => plan
   }
 

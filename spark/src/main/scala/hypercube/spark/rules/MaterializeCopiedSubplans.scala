@@ -131,7 +131,14 @@ private[spark] final class MaterializeCopiedSubplans(session: SparkSession)
     }
     def readerOf(copy: SubplanCopy) = {
       val (part, reader) = stored(copy.identity)
-      renamed(reader, part.output.map(_.exprId).zip(copy.output).toMap)
+      val own = part.output.map(_.exprId).zip(copy.output)
+      val rows = renamed(reader, own.toMap)
+      // One copy may have a column twice, where another has it under two ids.
+      val doubles = own.collect {
+        case (id, column) if reader.output.exists(_.exprId == id) && !rows.outputSet.contains(column) =>
+          Alias(own.toMap.apply(id), column.name)(column.exprId)
+      }
+      if (doubles.isEmpty) rows else Project(rows.output ++ doubles.distinctBy(_.exprId), rows)
     }
     plan.transformDown {
       // Spark would push the filter below a deferred column, and then test that column for null before its guards.
