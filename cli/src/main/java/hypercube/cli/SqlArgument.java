@@ -6,7 +6,7 @@ import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.io.File;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import picocli.CommandLine.Parameters;
 
 /** A query on the command line. */
@@ -18,7 +18,7 @@ final class SqlArgument {
         if (sqlOrFile.isBlank()) {
             throw new CodedException(ErrorCode.BAD_SQL, "The query is empty.");
         } else if (sqlOrFile.equals("-")) {
-            return new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
+            return SqlFile.read(Path.of("/dev/stdin"), System.in::readAllBytes);
         }
         boolean namesFile = new File(sqlOrFile).exists() || sqlOrFile.matches("\\S*/\\S*|.*\\.sql");
         return namesFile ? SqlFile.read(LocationParser.local(sqlOrFile)) : sqlOrFile;

@@ -2,6 +2,7 @@ package hypercube.gateway.result;
 
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.MapType;
@@ -12,14 +13,18 @@ import org.apache.spark.sql.types.StructType;
 public final class ColumnNames {
     private ColumnNames() {}
 
-    /** The same columns, of which a second {@code src} has become {@code src_1}. So have the fields of structs. */
+    /** The same columns, of which a second {@code src} has become {@code src_1}, unless another has that name. So have the fields of structs. */
     public static StructType distinct(StructType schema) {
+        var written = new HashSet<String>();
         var taken = new HashSet<String>();
+        Stream.of(schema.fieldNames()).forEach(name -> taken.add(name.toLowerCase(Locale.ROOT)));
         var distinct = new StructType();
         for (StructField column : schema.fields()) {
             String name = column.name();
-            for (int copy = 1; !taken.add(name.toLowerCase(Locale.ROOT)); copy++) {
-                name = column.name() + "_" + copy;
+            if (!written.add(name.toLowerCase(Locale.ROOT))) {
+                for (int copy = 1; !taken.add(name.toLowerCase(Locale.ROOT)); copy++) {
+                    name = column.name() + "_" + copy;
+                }
             }
             distinct = distinct.add(name, distinctWithin(column.dataType()), column.nullable(), column.metadata());
         }

@@ -23,6 +23,7 @@ import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.functions;
 import org.apache.spark.storage.StorageLevel;
 import org.apache.spark.storage.TempLocalBlockId;
 import org.junit.jupiter.api.AfterAll;
@@ -115,7 +116,7 @@ class DamagedScratchTest {
                 SUM,
                 sum(session.range(0, ROWS, 1, 1)
                         .map(deleting, Encoders.LONG())
-                        .repartition(4)
+                        .repartition(4, functions.col("value"))
                         .toJavaRDD()));
     }
 
