@@ -10,7 +10,8 @@ rows. The test showed a third way: Spark's writer for shuffles of up to 200 part
 
 **Fix.** Our drivers compress stored rows too. `CheckedLz4Codec` insists on the mark at the end of each stream, for spills as well, and `CheckedShuffles` notices a
 file that ends between two partitions. Spark makes a damaged map output again. `DamagedBlocksPlugin` drops damaged stored rows before the next attempt, which then reads the other
-copy or computes them. The writer with the temporary files is not used.
+copy or computes them. In the tester's case the copy was twice made from the damaged file, so a shuffle's stored input that is damaged on another executor is dropped too.
+If damage outlasts every attempt, the code is `WORKERS_LOST`. The writer with the temporary files is not used.
 
 **Test.** `DamagedScratchTest`.
 

@@ -4,12 +4,17 @@ import java.io.{IOException, InputStream, PushbackInputStream}
 
 import net.jpountz.lz4.{LZ4BlockInputStream, LZ4Factory}
 import net.jpountz.xxhash.XXHashFactory
+import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.SparkConf
 import org.apache.spark.io.LZ4CompressionCodec
 
 /** Bytes are not those that were written. It is no `EOFException`, which Spark's readers take for the end of the rows. */
 final class DamagedBytesException(cause: IOException)
     extends IOException(s"A scratch file is damaged or cut short: ${cause.getMessage}", cause)
+
+object DamagedBytesException {
+  def caused(failure: Throwable): Boolean = ExceptionUtils.indexOfType(failure, classOf[DamagedBytesException]) >= 0
+}
 
 /** Spark's LZ4, whose blocks have checksums, with a reader that also insists on the mark at the end of each stream. */
 final class CheckedLz4Codec(conf: SparkConf) extends LZ4CompressionCodec(conf) {

@@ -4,7 +4,6 @@ import java.io.OutputStream
 
 import scala.util.{Try, Using}
 
-import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.{ExceptionFailure, SparkEnv, TaskFailedReason}
 import org.apache.spark.api.plugin.{DriverPlugin, ExecutorPlugin, SparkPlugin}
 import org.apache.spark.storage.{BlockId, BlockManager}
@@ -18,15 +17,13 @@ final class DamagedBlocksPlugin extends SparkPlugin {
 
   override def executorPlugin: ExecutorPlugin = new ExecutorPlugin {
     override def onTaskFailed(reason: TaskFailedReason): Unit = reason match {
-      case failure: ExceptionFailure if failure.exception.exists(isDamage) =>
+      case failure: ExceptionFailure if failure.exception.exists(DamagedBytesException.caused) =>
         val blocks = SparkEnv.get.blockManager
         // The reader of a stream does not know which block it has.
         blocks.diskBlockManager.getAllBlocks().filter(isDamaged(blocks, _)).foreach(blocks.removeBlock(_))
       case _ =>
     }
   }
-
-  private def isDamage(failure: Throwable) = ExceptionUtils.indexOfType(failure, classOf[DamagedBytesException]) >= 0
 
   /** A block has a size on disk once it is whole. */
   private def isDamaged(blocks: BlockManager, block: BlockId): Boolean =

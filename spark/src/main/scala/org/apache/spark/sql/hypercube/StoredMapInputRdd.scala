@@ -26,6 +26,10 @@ final class StoredMapInputRdd private[hypercube] (rows: RDD[InternalRow], column
 
   override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] = {
     val (blocks, block) = (SparkEnv.get.blockManager, RDDBlockId(id, partition.index))
+    // A copy that was made from a damaged file is damaged too, and only a task on its own executor would drop it.
+    if (blocks.getStatus(block).isEmpty) task.addTaskFailureListener { (_, failure) =>
+      if (DamagedBytesException.caused(failure)) blocks.master.removeBlock(block)
+    }
     var isNew = false
     def computed() = {
       isNew = true
