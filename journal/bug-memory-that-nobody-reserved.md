@@ -16,3 +16,6 @@ queue alone, and no test overfills a real fetch.
 
 **Cost.** A row counts 16 bytes more for each index, so a cell goes out of core sooner. A fetch that is slow to store its pieces holds up others on
 the same network thread.
+
+A cell that is too large for memory may now be cut into more pieces, whose blocks take more disk. The join in `FullDiskTest` that spills with 1 MB for its cell needed 64 MB where it had needed 56,
+and was rightly refused before the test could fill its disk of 64 MiB. Its cell now has 2 MB, with the same rows, fault and assertion.

@@ -119,7 +119,7 @@ class FullDiskTest {
 
     /** Another program takes the space once the join has been admitted: before its tiles, or before its cells. */
     @ParameterizedTest(name = "while {0}")
-    @CsvSource({"shuffling, 400000, 1000000000", "spilling, 400000, 1000000"})
+    @CsvSource({"shuffling, 400000, 1000000000", "spilling, 400000, 2000000"})
     void failsClearlyIfTheDiskFillsUnderIt(String phase, int rows, long cellMemory) throws Exception {
         var spark = session(cellMemory);
         Dataset<Row> joined = spark.sql(QUERY.formatted(rows).replaceFirst("count_if", ""));
