@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.google.common.primitives.Bytes;
+import hypercube.store.input.FileListing;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,8 +22,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
@@ -100,6 +104,30 @@ class LoadedFilesTest {
         it.replace("t=" + in + "/{a,_b}.csv", "u=" + in + "/{*,{x,_b}*}.parquet");
         assertEquals(List.of("[0]", "[1]"), it.rows("FROM t"));
         assertEquals(List.of("[0]", "[1]"), it.rows("FROM u"));
+    }
+
+    @Test
+    void bracketsAndEscapesSpellAHiddenNameOutToo() throws IOException {
+        for (String name : List.of("a", "_b", ".c")) {
+            Files.writeString(Files.createDirectories(in).resolve(name), "id\n0\n");
+        }
+        var expected = new TreeMap<>(Map.of(
+                "[_a]*", "_b a",
+                "[a.]*", ".c a",
+                "{a,\\_b}", "_b a",
+                "{a,\\.*}", ".c a",
+                "{,x}[a\\_]*", "_b a",
+                "{a,_[b,c]}", "_b a",
+                "[!_]*", "a",
+                "[^.]*", "a",
+                "[A-z]*", "a",
+                "{a,?[_b]}", "a"));
+        var listed = new TreeMap<String, String>();
+        for (String glob : expected.keySet()) {
+            var listing = FileListing.of(in + "/" + glob, new Configuration());
+            listed.put(glob, listing.files().stream().map(listing::nameOf).collect(Collectors.joining(" ")));
+        }
+        assertEquals(expected, listed);
     }
 
     @Test

@@ -15,7 +15,6 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -32,6 +31,10 @@ import org.apache.hadoop.util.functional.RemoteIterators;
  */
 public record FileListing(FileSystem system, Path base, List<FileStatus> files) {
     private static final Pattern INNERMOST_BRACES = Pattern.compile("(?<!\\\\)\\{((?:\\\\.|[^{}\\\\])*)}");
+    private static final Pattern COMMA_AND_ALTERNATIVE = Pattern.compile(",((?:\\\\.|\\[[^]]*]|[^,])*)");
+
+    /** A glob's first character, escaped or not, or else its leading brackets unless they are negated. */
+    private static final Pattern SPELLED_START = Pattern.compile("\\[(?![!^])(?:\\\\.|[^]])*]|\\\\?.");
 
     /** What a client that has uploaded a listing expects the store to find. */
     public record Size(long files, long bytes) {
@@ -136,9 +139,15 @@ public record FileListing(FileSystem system, Path base, List<FileStatus> files) 
     private static boolean asksForHidden(String glob, String name) {
         Matcher braces = INNERMOST_BRACES.matcher(glob);
         if (!braces.find()) {
-            return glob.startsWith(name.substring(0, 1)) && new GlobPattern(glob).matches(name);
+            Matcher start = SPELLED_START.matcher(glob);
+            return start.lookingAt()
+                    && start.group().contains(name.substring(0, 1))
+                    && new GlobPattern(glob).matches(name);
         }
-        return Stream.of(braces.group(1).split("(?<!\\\\),", -1))
+        return COMMA_AND_ALTERNATIVE
+                .matcher("," + braces.group(1))
+                .results()
+                .map(alternative -> alternative.group(1))
                 .anyMatch(choice ->
                         asksForHidden(glob.substring(0, braces.start()) + choice + glob.substring(braces.end()), name));
     }
