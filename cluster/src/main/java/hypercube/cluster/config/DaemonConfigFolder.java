@@ -76,9 +76,6 @@ public record DaemonConfigFolder(NodeContext context, DaemonRole role) {
     private void writeWorker() throws IOException {
         SparkSettings.daemons(context).writeProperties(properties());
         Files.createSymbolicLink(path().resolve("jars"), context.build().lib());
-        var work = Files.createDirectories(context.folders().of(DaemonRole.WORKER));
-        Files.writeString(
-                work.resolve(SparkSettings.EXECUTOR_OPTIONS),
-                new JvmCommand(context, DaemonRole.EXECUTOR).optionsFile());
+        new ExecutorOptions(context).write();
     }
 }

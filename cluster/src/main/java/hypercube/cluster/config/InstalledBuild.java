@@ -5,7 +5,9 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The installed program.
@@ -26,6 +28,16 @@ public record InstalledBuild(Path root, Path folder) {
 
     public Path lib() {
         return folder.resolve("lib");
+    }
+
+    /** The builds that are installed beside this one. The launcher names each by a hash of its sources. */
+    List<InstalledBuild> others() {
+        return Stream.ofNullable(folder.getParent().toFile().list())
+                .flatMap(Stream::of)
+                .filter(name -> name.startsWith("build-"))
+                .map(name -> new InstalledBuild(root, folder.resolveSibling(name)))
+                .filter(build -> !build.equals(this))
+                .toList();
     }
 
     String sparkClassPath() throws IOException {

@@ -9,8 +9,7 @@ import hypercube.cluster.spec.Port;
 
 /** Spark's masters and workers, and the gateways that drive them. */
 public final class SparkSettings {
-    static final String EXECUTOR_OPTIONS = "executor.options";
-
+    private static final String EXECUTOR_JAVA_OPTIONS = "spark.executor.extraJavaOptions";
     private static final String PASSWORD_FILTER = PasswordFilter.class.getName();
 
     private SparkSettings() {}
@@ -62,10 +61,8 @@ public final class SparkSettings {
                 .set("spark.blockManager.port", spec.port(Port.EXECUTOR))
                 .set("spark.hypercube.peerPort", spec.port(Port.EXECUTOR_PEER))
                 .set("spark.ui.port", spec.port(Port.DRIVER_WEB))
-                // Machines differ, so each worker has the last word on its executor's heap, in a file of its own. An
-                // executor starts two folders below its worker's.
+                // Machines differ, so each worker has the last word on its executor's heap, in a file of its own.
                 .set("spark.executor.memory", spec.sizes().workerMebibytes().orElse(1024) + "m")
-                .set("spark.executor.extraJavaOptions", "@../../" + EXECUTOR_OPTIONS)
                 .time("spark.executor.heartbeatInterval", patience.dividedBy(2))
                 .set("spark.hypercube.gateway.witnessPort", spec.port(Port.NODE))
                 .time(
@@ -114,7 +111,10 @@ public final class SparkSettings {
                 .ifPresent(secrets -> settings.set("spark.hypercube.gateway.tls.certificate", secrets.certificate())
                         .set("spark.hypercube.gateway.tls.key", secrets.privateKey())
                         .set("spark.hypercube.gateway.adminTokenFile", secrets.operatorToken()));
-        return settings.setAll(spec.sparkSettings());
+        // The operator's options come after that file and never replace it, since it also selects the executor's build.
+        var javaOptions = ExecutorOptions.argumentFor(context.build()) + " "
+                + spec.sparkSettings().getOrDefault(EXECUTOR_JAVA_OPTIONS, "");
+        return settings.setAll(spec.sparkSettings()).set(EXECUTOR_JAVA_OPTIONS, javaOptions.strip());
     }
 
     /**

@@ -1,6 +1,7 @@
 package hypercube.cluster.daemon;
 
 import hypercube.cluster.config.DaemonConfigFolder;
+import hypercube.cluster.config.ExecutorOptions;
 import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.config.SparkSettings;
@@ -80,6 +81,7 @@ public final class WorkerDaemon implements Daemon {
     @Override
     public DaemonHealth examine() throws IOException {
         sweeper.sweep();
+        new ExecutorOptions(context).updateOtherBuilds();
         countExecutorDeaths();
         var enrolment = statusClient.enrolment(context.machine());
         if (enrolment.isEmpty()) {
