@@ -17,8 +17,8 @@ others. Where that build is not installed, Java does not start the executor. An 
 Giving each gateway only the workers of its build was the other way. Spark's master can do that only through custom resources,
 which would have changed scheduling and recovery in every cluster, and the first and last gateway would have had one machine.
 
-**Test.** `ExecutorOptionsTest`. By hand, three machines were upgraded one at a time under queries, between two builds whose join
-tasks cannot read each other.
+**Test.** `ExecutorOptionsTest`. By hand, one machine of three was upgraded under queries, between two builds whose join tasks cannot
+read each other. An old and a new gateway both answered rightly, each with executors of its own build on the other build's workers.
 
 **Cost.** The file's name is a protocol between gateways and workers, and it has changed. An earlier build does not say which build it
 is, so the upgrade from one needs all nodes restarted together; otherwise executors do not start across the two builds. Both builds must
