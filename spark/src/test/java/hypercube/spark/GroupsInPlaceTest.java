@@ -104,6 +104,8 @@ class GroupsInPlaceTest {
             over a lookup        | 0.45 | SELECT payer, date(at), max(rate) FROM pays JOIN rates ON day = date(at) GROUP BY 1, 2 HAVING count(*) >= 4
             over dated prices    | 0.45 | SELECT payer, date(at), max(price) FROM pays JOIN prices ON size = amount AND date(at) BETWEEN since AND coalesce(until, DATE '2000-01-01') GROUP BY 1, 2 HAVING count(*) >= 3
             that end before      | 0.42 | SELECT payer, date(at), max(price) FROM pays JOIN prices ON size = amount AND date(at) >= since AND date(at) < until GROUP BY 1, 2 HAVING count(*) >= 2
+            sums over a lookup   | 0.45 | SELECT payer, date(at), sum(amount), max(rate) FROM pays JOIN rates ON day = date(at) GROUP BY 1, 2 HAVING count(*) >= 4
+            sums of prices       | 0.42 | SELECT payer, date(at), sum(price % 1000) FROM pays JOIN prices ON size = amount AND date(at) >= since AND date(at) < until GROUP BY 1, 2 HAVING count(*) >= 2
             over a window        | 1.00 | SELECT payer, date(at), sum(n) FROM (SELECT *, count(*) OVER (PARTITION BY payee) AS n FROM pays) GROUP BY 1, 2 HAVING count(*) >= 3
             a window's count     | 0.50 | SELECT id, n FROM (SELECT *, PACE AS n FROM pays) WHERE n > 2
             its largest          | 0.50 | SELECT payer, date(at), min(n) FROM (SELECT *, PACE AS n FROM pays) GROUP BY 1, 2 HAVING max(n) > 2
