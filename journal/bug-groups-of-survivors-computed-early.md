@@ -13,3 +13,5 @@ survivors are finished where they lie, and the join's shuffle computed every col
 **Test.** `ExcludedRowsTest.aGroupOfSurvivorsComputesNoColumnThatAnOuterJoinDrops`.
 
 **Cost.** The column's operands are shuffled in its place.
+
+A tester who read this fix found the same error under a `HAVING`, with a window in place of the groups, and with a `RIGHT JOIN`. The fix and its test now cover those too.

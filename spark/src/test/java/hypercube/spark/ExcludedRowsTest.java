@@ -6,9 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import hypercube.spark.fuzz.Snapshots;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.ThreadUtils;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -27,6 +30,9 @@ class ExcludedRowsTest {
             "(SELECT src, first(src + 1) AS bound, sum(amount) AS total, 1000 DIV sum(amount) AS ratio FROM t GROUP BY src) g";
 
     private static final String HOPS = "FROM t u JOIN t v ON u.dst = v.src WHERE u.src < g.bound";
+
+    private static final String IDLE =
+            "(SELECT src, count(*) AS n FROM t JOIN accounts a ON a.id = dst WHERE amount = 0 GROUP BY src) idle";
 
     private final SparkSession spark = LocalSpark.session();
 
@@ -120,8 +126,19 @@ class ExcludedRowsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"if(min(amount) = 0, raise_error('none'), 1)", "size(map(0, 0, min(amount), 0))"})
+    @ValueSource(
+            strings = {
+                "if(min(amount) = 0, raise_error('none'), 1)",
+                "size(map(0, 0, min(amount), 0))",
+                "size(sequence(1L, min(amount), 1L))",
+                "year(timestamp_seconds(if(min(amount) = 0, 9000000000000000000, 1)))",
+                "to_number(if(min(amount) = 0, 'x', '1'), '9')",
+                "positive(min(amount))"
+            })
     void anErrorOfAnyKindInAGroupThatAJoinDropsIsLeftToSpark(String value) {
+        UDF1<Long, Long> checked =
+                amount -> Optional.of(amount).filter(own -> own > 0).orElseThrow();
+        spark.udf().register("positive", checked, DataTypes.LongType);
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", 100);
         var sql = """
             SELECT count(*), max(checked) FROM (SELECT src, %s AS checked FROM t GROUP BY src) g
@@ -140,13 +157,26 @@ class ExcludedRowsTest {
         assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
     }
 
-    @Test
-    void aGroupOfSurvivorsComputesNoColumnThatAnOuterJoinDrops() {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT src, 100 DIV min(amount) AS ratio FROM t GROUP BY src) g LEFT JOIN %s",
+                "(SELECT src, 100 DIV min(amount) AS ratio FROM t GROUP BY src HAVING max(id) > 3) g LEFT JOIN %s",
+                "(SELECT src, 100 DIV min(amount) OVER (PARTITION BY src) AS ratio FROM t) g LEFT JOIN %s",
+                "%s RIGHT JOIN (SELECT src, 100 DIV min(amount) AS ratio FROM t GROUP BY src) g"
+            })
+    void aGroupOfSurvivorsComputesNoColumnThatAnOuterJoinDrops(String join) {
         spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10MB");
+        var sql = "SELECT g.src, ratio FROM " + join.formatted(IDLE) + " ON idle.src = g.src WHERE n IS NULL";
+        assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
+    }
+
+    /** Spark turns a grouping by constants into one by 0, and the digits of round() must stay a constant. */
+    @Test
+    void aColumnThatIsComputedLaterKeepsItsConstants() {
         var sql = """
-            SELECT g.src, ratio FROM (SELECT src, 100 DIV min(amount) AS ratio FROM t GROUP BY src) g
-            LEFT JOIN (SELECT src, count(*) AS n FROM t JOIN accounts a ON a.id = dst WHERE amount = 0 GROUP BY src) idle
-            ON idle.src = g.src WHERE n IS NULL""";
+            SELECT g.*, n FROM (SELECT 'all' AS name, min(src) AS src, round(avg(amount), 0) AS mean FROM t GROUP BY 1) g
+            LEFT JOIN %s ON idle.src = g.src""".formatted(IDLE);
         assertAnswered(sql, () -> Outcome.inABatch(spark, sql));
     }
 

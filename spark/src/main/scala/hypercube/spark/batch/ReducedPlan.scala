@@ -3,7 +3,7 @@ package hypercube.spark.batch
 import hypercube.spark.executor.CellAccount
 import hypercube.spark.recognise.{DeferredColumns, FlattenedJoins}
 import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock}
-import org.apache.spark.sql.catalyst.plans.{LeftExistence, LeftOuter}
+import org.apache.spark.sql.catalyst.plans.{LeftExistence, LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
 import org.apache.spark.sql.execution.SQLExecution
 
@@ -28,7 +28,7 @@ private object ReducedPlan {
         }
       case open: OpenBlock => open.cube.copy(block = reduced(open))(open.cube.written)
       // Spark shuffles a table's groups before it finishes them, but may shuffle those of survivors with all their columns.
-      case join @ Join(_, _, LeftOuter | LeftExistence(_), _, _) =>
+      case join @ Join(_, _, LeftOuter | RightOuter | LeftExistence(_), _, _) =>
         DeferredColumns.afterJoin(join.copy(left = closed(join.left, ledger), right = closed(join.right, ledger)))
       case _ => plan.mapChildren(closed(_, ledger))
     }

@@ -1,7 +1,10 @@
 package hypercube.spark.codegen
 
+import java.time.DateTimeException
+
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.SparkThrowable
+import org.apache.spark.sql.catalyst.expressions.Expression
 
 /**
  * A key or a filter has raised an error on a row of a block's input.
@@ -13,13 +16,17 @@ final class InputEvaluationException(error: Exception) extends RuntimeException(
 
 object InputEvaluationException {
 
-  /** The classes of SQLSTATE for bad data, for a map's repeated key, and for `raise_error`. */
-  private val ClassesOfErrorsInRows = Seq("22", "23", "P0")
+  /** The classes of SQLSTATE for bad data, for a map's repeated key, for a user's function, and for `raise_error`. */
+  private val ClassesOfErrorsInRows = Seq("22", "23", "39", "P0")
 
   /** Matches a failure that this has caused, or an error on a row in what Spark computes of an input. */
   def unapply(failure: Throwable): Boolean = ExceptionUtils.getThrowables(failure).exists {
-    case spark: SparkThrowable => ClassesOfErrorsInRows.exists(String.valueOf(spark.getSqlState).startsWith)
-    case other => other.isInstanceOf[InputEvaluationException]
+    case _: InputEvaluationException => true
+    case spark: SparkThrowable if ClassesOfErrorsInRows.exists(String.valueOf(spark.getSqlState).startsWith) => true
+    // Many of Spark's functions throw these with no such class.
+    case error @ (_: ArithmeticException | _: DateTimeException | _: IllegalArgumentException) =>
+      error.getStackTrace.exists(_.getClassName.startsWith(classOf[Expression].getPackageName))
+    case _ => false
   }
 
   private[codegen] def marking[T](evaluate: => T): T =

@@ -4,7 +4,7 @@ import scala.collection.mutable
 
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
-import org.apache.spark.sql.catalyst.plans.InnerLike
+import org.apache.spark.sql.catalyst.plans.{InnerLike, RightOuter}
 import org.apache.spark.sql.catalyst.plans.logical._
 
 /**
@@ -30,6 +30,8 @@ private[spark] final case class DeferredColumns(rows: LogicalPlan, deferred: Seq
     if (computed.output.map(_.exprId) == wanted.map(_.exprId)) computed else Project(wanted, computed)
   }
 
+  private def columns: AttributeSet = rows.outputSet ++ AttributeSet(deferred.map(_.toAttribute))
+
   private def readBy(wanted: Seq[Attribute]): AttributeSet = deferred.foldRight(AttributeSet(wanted)) {
     (column, read) =>
       if (read.contains(column)) read ++ column.references else read
@@ -39,13 +41,20 @@ private[spark] final case class DeferredColumns(rows: LogicalPlan, deferred: Seq
 private[spark] object DeferredColumns {
   def of(plan: LogicalPlan): DeferredColumns = split(plan, AttributeSet.empty)
 
-  /** The same join of groups, with those of their columns that may fail computed after it. It must keep its left columns. */
-  def afterJoin(join: Join): LogicalPlan = join.left match {
-    case groups: Aggregate =>
-      val split = ofGroups(groups, join.references)
-      val isApart = groups.outputSet.intersect(join.right.outputSet).isEmpty
-      if (split.deferred.nonEmpty && isApart) split.over(join.copy(left = split.rows), join.output) else join
-    case _ => join
+  /** The same join, with the columns that may fail computed after it, if they belong to groups that it never pads. */
+  def afterJoin(join: Join): LogicalPlan = {
+    val side = if (join.joinType == RightOuter) 1 else 0
+    if (!isGrouped(join.children(side))) join
+    else {
+      val groups = split(join.children(side), join.references)
+      if (groups.deferred.isEmpty || groups.columns.intersect(join.children(1 - side).outputSet).nonEmpty) join
+      else groups.over(join.withNewChildren(join.children.updated(side, groups.rows)), join.output)
+    }
+  }
+
+  private def isGrouped(plan: LogicalPlan): Boolean = plan match {
+    case _: Project | _: Filter => isGrouped(plan.children.head)
+    case _ => plan.isInstanceOf[Aggregate] || plan.isInstanceOf[Window]
   }
 
   /** @param read the columns that the operators above read within the plan, and which therefore stay */
@@ -58,18 +67,19 @@ private[spark] object DeferredColumns {
     case _: Filter | _: Sample | Join(_, _, _: InnerLike, _, _) =>
       val below = plan.children.map(split(_, read ++ plan.references))
       // The optimiser's copies of a subplan have the same column ids, which only their projections keep apart.
-      val columns = below.map(side => side.rows.outputSet ++ AttributeSet(side.deferred.map(_.toAttribute)))
+      val columns = below.map(_.columns)
       if (columns.map(_.size).sum > columns.reduce(_ ++ _).size) DeferredColumns(plan, Nil)
       else DeferredColumns(plan.withNewChildren(below.map(_.rows)), below.flatMap(_.deferred))
     case aggregate: Aggregate => ofGroups(aggregate, read)
     case _ => DeferredColumns(plan, Nil)
   }
 
-  /** Defers what is computed from the groups' keys and aggregate functions. */
+  /** Defers what is computed from the groups' keys and aggregate functions. A constant stays one, even if it is a key. */
   private def ofGroups(aggregate: Aggregate, read: AttributeSet): DeferredColumns = {
     val parts = mutable.LinkedHashMap.empty[Expression, Alias]
     def overParts(value: Expression): Expression =
-      if (value.isInstanceOf[AggregateExpression] || aggregate.groupingExpressions.exists(value.semanticEquals)) {
+      if (value.foldable) value
+      else if (value.isInstanceOf[AggregateExpression] || aggregate.groupingExpressions.exists(value.semanticEquals)) {
         parts.getOrElseUpdate(value, Alias(value, "part")()).toAttribute
       } else value.mapChildren(overParts)
     val (early, late) = aggregate.aggregateExpressions.partitionMap {
