@@ -10,7 +10,7 @@ import dataclasses
 import re
 
 import workload
-from checker.answers import nights
+from checker.answers import nights, published_report
 
 LIMIT = 1.5
 CALM_LIMIT = 1.1
@@ -110,6 +110,10 @@ def ledgers(history):
     for label, began, ended, run in night_runs(history):
         if run.get("shuffled_rows"):
             yield label, began, ended, run["shuffled_rows"], run["estimated_rows"]
+            # A bound may be far above what moves. Only the run that published has left its blocks' estimates.
+            report = published_report(history.folder / "results" / label) or {}
+            if report.get("is_bound") and not run.get("error") and report["shuffled_rows"] == run["shuffled_rows"]:
+                yield f"the blocks of {label}", began, ended, run["shuffled_rows"], sum(block_estimates(report))
 
 
 def shuffled_rows_stay_within_the_estimate(case):
