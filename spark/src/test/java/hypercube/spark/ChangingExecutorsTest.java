@@ -220,6 +220,20 @@ class ChangingExecutorsTest {
         assertEquals(explained, Outcome.of(spark, sql).report().estimate().rows(), "explain gave another figure");
     }
 
+    /** The gateway has one of the cluster's executors when the query starts, and all of them when it broadcasts. */
+    @Test
+    void aBoundAllowsForTheExecutorsThatAnotherGatewayHolds() {
+        spark.conf().set("spark.hypercube.gateway.machines", EXECUTORS);
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10m");
+        var sql = "SELECT max(b.id) FROM range(100000) a LEFT JOIN range(1000) b ON b.id = a.id";
+        long withAll = Hypercube.explain(spark.sql(sql)).rows();
+        keepExecutors(1);
+
+        var run = FirstEstimate.of(spark, sql, () -> keepExecutors(EXECUTORS));
+        assertEquals(withAll, run.rows());
+        run.assertKept();
+    }
+
     /** Spark cannot sort and merge such a join, so it broadcasts the subquery's rows however many they are. */
     @Test
     void theBoundCoversTheBroadcastOfACorrelatedScalarSubquery() {

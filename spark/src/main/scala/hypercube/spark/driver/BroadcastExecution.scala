@@ -91,7 +91,11 @@ private[spark] object BroadcastExecution {
         MeasuredSizes.of(SparkSession.active)(_, _)))
 
   /** How often each row of a small input moves. */
-  def copies(runtime: DriverRuntime): Int = gatherings(runtime) + runtime.scheduler.executors.size.max(1)
+  def copies(runtime: DriverRuntime): Int = copies(runtime, 1)
+
+  /** The same once there are at least so many executors. */
+  def copies(runtime: DriverRuntime, executors: Int): Int =
+    gatherings(runtime) + runtime.scheduler.executors.size.max(executors)
 
   private def gatherings(runtime: DriverRuntime): Int = if (runtime.context.isLocal) 0 else 1
 

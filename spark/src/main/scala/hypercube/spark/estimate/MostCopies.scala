@@ -13,16 +13,20 @@ private[spark] final case class MostCopies(ofABroadcast: Int, ofAGrid: Int) {
 
 private[spark] object MostCopies {
 
+  /** A gateway knows them. It may hold the executors of only some, and be given the others while a query runs. */
+  private val Machines = "spark.hypercube.gateway.machines"
+
   /**
-   * For the cluster as it is, or else for the given workers, so that a bound does not depend on the executors of the moment.
+   * For the whole cluster, or else for the given workers, so that a bound does not depend on the executors of the moment.
    * A grid copies a row to each cell at most. On a cluster, its estimate may have a reserve of less than as much again.
    */
   def of(session: SparkSession): MostCopies = {
     val runtime = DriverRuntime.of(session.sparkContext)
     val workers = HypercubeSettings.tuning(session.sessionState.conf).workers
-    val cells = GridPlanner.mostCells(workers.toJavaPrimitive, runtime.scheduler.executors.size.max(1))
+    val machines = if (runtime.context.isLocal) 1 else session.sessionState.conf.getConfString(Machines, "1").trim.toInt
+    val cells = GridPlanner.mostCells(workers.toJavaPrimitive, runtime.scheduler.executors.size.max(machines).max(1))
     MostCopies(
-      BroadcastExecution.copies(runtime).max(workers.fold(0)(_ + 1)),
+      BroadcastExecution.copies(runtime, machines).max(workers.fold(0)(_ + 1)),
       if (runtime.context.isLocal) cells else 2 * cells)
   }
 }
