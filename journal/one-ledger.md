@@ -34,11 +34,11 @@ and the best such order is taken. Degrees pass through projections, unions and j
 A block whose inputs raise an error while it is prepared is replaced, in the bound, by the plan that will run instead. A query that has to compute something before it can be reduced, such as
 a scalar subquery or a list of `VALUES`, is bounded before that, by its whole tables.
 
-Counting never fails a query. It reads rows that the query may never reach, so a count that raises an error is done without, and any other failure makes the bound 10^15.
+Counting [makes no rows or arrays that the query would not](bug-counting-never-ends.md), and never fails a query. It reads rows that the query may never reach, so a count that raises an error is done without, and any other failure makes the bound 10^15.
 Rows that feed no join have [a bound of their own](bug-sort-outside-estimate.md), and so has [a layout](bug-layout-outside-estimate.md).
 
 **It is enforced** by `StatementLedger`. A block holds itself to 1.5 times its own estimate, so it is charged that much when it is announced. An exchange that one of Spark's joins reads is charged when it has been counted, before it is
-fetched. The bound is made for the cluster as it was. If that has grown meanwhile, a step that would pass 1.5 times the first estimate fails with `SLACK_EXHAUSTED`.
+fetched. The bound is made for [all the machines](bug-bound-for-a-part-of-the-cluster.md) that the cluster had. If that has grown meanwhile, a step that would pass 1.5 times the first estimate fails with `SLACK_EXHAUSTED`.
 On any other cluster such a step could only mean a mistake in the bound, and the query goes on. At first it failed there too, and we found two such mistakes: a correlated scalar subquery
 that Spark broadcasts whatever its size, and the shuffle that we put below a join for a later sort. A third would make an ordinary query impossible to run, so it is left to the fuzzers, which reject a bound that is passed.
 

@@ -10,6 +10,8 @@ import hypercube.testing.KnownIssue;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -221,6 +223,42 @@ class FirstEstimateTest {
         var sql =
                 "SELECT a.id FROM range(1000000000000000) a LEFT JOIN range(3) b ON b.id < a.id WHERE a.id % 7 = 1 LIMIT 5";
         assertTrue(Outcome.of(spark, sql).report().estimate().isBound());
+    }
+
+    @Test
+    void theRowsBeyondALimitAreNotMadeToBeCounted() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10m");
+        var made = spark.sparkContext().longAccumulator();
+        UDF1<Long, Boolean> isMade = value -> {
+            made.add(1);
+            return true;
+        };
+        spark.udf().register("is_made", isMade, DataTypes.BooleanType);
+        var sql = """
+            SELECT e.id, day, w.account FROM (SELECT id, explode(sequence(id, id + 99)) AS day FROM t) e
+            LEFT JOIN watchlist w ON w.account < day WHERE is_made(day) LIMIT 5""";
+        var run = FirstEstimate.of(spark, sql, () -> {});
+
+        run.assertKept();
+        assertTrue(made.sum() < 12_000 * 100, "Every row was made");
+    }
+
+    /** The join drops the one row whose array is too long to be made. An attempt to make it would leave no bound. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "sequence(1L, if(a.id = 0, 3000000000L, 3L))",
+                "sequence(DATE '2020-01-01', date_add(DATE '2020-01-01', if(a.id = 0, 2147460000, 2)))",
+                "array_repeat(a.id, if(a.id = 0, 2147483647, 3))"
+            })
+    void anArrayIsNotMadeToLearnItsLength(String array) {
+        var sql = """
+            SELECT count(*) FROM (SELECT a.id, explode(%s) FROM t a JOIN kinds k ON k.kind = a.id WHERE a.id < 200) e
+            JOIN t b ON b.src = e.id""".formatted(array);
+        var run = FirstEstimate.of(spark, sql, () -> {});
+
+        run.assertKept();
+        assertTrue(run.rows() < QueryEstimate.capped(Double.POSITIVE_INFINITY), "There is no bound");
     }
 
     /** The limit is reached in the first partition, so Spark never opens the second. */

@@ -4,6 +4,7 @@ import scala.collection.mutable
 import scala.util.Try
 
 import hypercube.spark.codegen.InputEvaluationException
+import hypercube.spark.limits.{BoundedValue, ValueSizes}
 import hypercube.spark.recognise.{CountedScan, Repeatability, TableSnapshot}
 import org.apache.commons.collections4.map.LRUMap
 import org.apache.spark.rdd.RDD
@@ -47,14 +48,25 @@ private final class InputCounts(session: SparkSession) {
     }
   }
 
-  /** The most elements that an array or a map has in any row. */
-  def longest(plan: LogicalPlan, array: Expression): Option[Long] = Option
-    .when(isCountable(plan))(Project(Seq(Alias(Size(array, legacySizeOfNull = true), "size")()), plan))
-    .flatMap(scan)
-    .flatMap { sizes =>
-      val bySplit = sizes.context.runJob(sizes, largest _)
-      Option.when(bySplit.forall(_.isDefined))(bySplit.flatten.maxOption.getOrElse(0L))
-    }
+  /**
+   * At least the most elements that an array or a map has in any row. An array whose length is a matter of values is not made,
+   * since it may be huge in rows that the query drops first, as are the days up to the year 9999.
+   */
+  def longest(plan: LogicalPlan, array: Expression): Option[Long] = array match {
+    case bounded: BoundedValue => longest(plan, bounded.child)
+    case sequence: Sequence => largest(plan, sequence.children)(lengthOf(sequence))
+    case ArrayRepeat(_, count) => largest(plan, Seq(count))(firstNumber)
+    case _ => largest(plan, Seq(Size(array, legacySizeOfNull = true)))(firstNumber)
+  }
+
+  private def largest(plan: LogicalPlan, values: Seq[Expression])(ofRow: InternalRow => Long): Option[Long] =
+    Some(Project(values.map(Alias(_, "value")()), plan))
+      .filter(read => isCountable(plan) && !read.exists(_.expressions.exists(makesAnArrayOfAnyLength)))
+      .flatMap(scan)
+      .flatMap { rows =>
+        val bySplit = rows.context.runJob(rows, largestOf(ofRow) _)
+        Option.when(bySplit.forall(_.isDefined))(bySplit.flatten.maxOption.getOrElse(0L))
+      }
 
   def partitions(plan: LogicalPlan): Option[Int] =
     Option.when(isCountable(plan))(plan).flatMap(scan).map(_.getNumPartitions)
@@ -91,7 +103,16 @@ private object InputCounts {
     totals.map(_.max)
   }
 
-  private def largest(sizes: Iterator[InternalRow]): Option[Long] = Try(sizes.foldLeft(0L)(_ max _.getInt(0))).toOption
+  private def makesAnArrayOfAnyLength(value: Expression): Boolean =
+    value.exists(part => part.isInstanceOf[Sequence] || part.isInstanceOf[ArrayRepeat])
+
+  private def lengthOf(sequence: Sequence)(arguments: InternalRow): Long =
+    (ValueSizes.length(sequence, at => arguments.get(at, sequence.children(at).dataType)).ceil + 1).toLong
+
+  private def firstNumber(row: InternalRow): Long = if (row.isNullAt(0)) 0 else row.getInt(0)
+
+  private def largestOf(ofRow: InternalRow => Long)(rows: Iterator[InternalRow]): Option[Long] =
+    Try(rows.foldLeft(0L)(_ max ofRow(_))).toOption
 
   private def countByBucket(buckets: Int)(hashes: Iterator[InternalRow]): Option[Array[Long]] =
     Try {

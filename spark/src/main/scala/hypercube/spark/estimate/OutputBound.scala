@@ -127,6 +127,7 @@ private final class OutputBound(session: SparkSession, counts: InputCounts, coun
         case Project(columns, child) => Some(longest(child, inlined(array, columns)))
         case Aggregate(_, columns, child, _) => Option.when(isCollected(inlined(array, columns)))(rows(child))
         case cube: CubeJoin => cube.block.joins.inputs.find(reads(array, _)).map(longest(_, array))
+        case Generate(_, _, _, _, _, child) if reads(array, child) => Some(longest(child, array))
         case _: Filter | _: Sort | _: Window | _: BroadcastJoins | _: BroadcastInput | _: OptimizerBarrier | _: Join =>
           // An expression over a side that is padded with nulls may have a value that it has in no row of that side.
           val isPadded = PartialFunction.cond(plan) { case join: Join => !join.joinType.isInstanceOf[InnerLike] }
@@ -134,7 +135,7 @@ private final class OutputBound(session: SparkSession, counts: InputCounts, coun
         case _ => None
       }
       Option
-        .when(FlattenedJoins.isPlain(array))(array)
+        .when(FlattenedJoins.isPlain(array) && (countsFilters || !plan.exists(_.isInstanceOf[Generate])))(array)
         .flatMap(counts.longest(plan, _))
         .map(_.toDouble)
         .orElse(inInputs)

@@ -81,7 +81,7 @@ private[spark] final class ShuffleBound(
       case Some(decided) => moved(decided, place.copy(mayBeReduced = false))
       case None if place.isAfterJoins && isAJoin(plan) => Nil
       case None =>
-        val below = place.copy(feedsAJoin = place.feedsAJoin || plan.isInstanceOf[Join])
+        val below = place.below(plan)
         subqueriesOf(plan).flatMap(ofPart(_, below)) ++ ofReducing(plan, place) ++ ofOperator(plan, below)
     }
 
@@ -207,7 +207,8 @@ private[spark] final class ShuffleBound(
         // A join that cannot be sorted and merged ends as a nested loop, which broadcasts an input of any size.
         val mayLoop = join.joinType == LeftSingle || !RowOrdering.isOrderable(leftKeys)
         def mayBeSent(side: LogicalPlan) =
-          if (isFixed(side)) canBroadcastBySize(side, sql) || mayTurnOutSmall(side) else broadcastBytes >= 0
+          if (isFixed(side) && !place.mayStopEarly) canBroadcastBySize(side, sql) || mayTurnOutSmall(side)
+          else broadcastBytes >= 0
         def sent = if (mayLoop) join.children else buildable.filter(mayBeSent)
         chosen
           .filter(isFixed)
@@ -252,9 +253,12 @@ private[spark] final class ShuffleBound(
 
   private def rows(plan: LogicalPlan, place: Place): Double = boundOf(place).rows(plan)
 
-  /** A query is reduced so as not to scan its tables. Nor is a scan worth it for each query that groups its joins' rows. */
+  /**
+   * A query is reduced so as not to scan its tables. Nor is a scan worth it for each query that groups its joins' rows, or for
+   * one that may read only the first few.
+   */
   private def boundOf(place: Place): OutputBound =
-    if (place.mayBeReduced || place.isAfterJoins) outputs.ofTables else outputs
+    if (place.mayBeReduced || place.isAfterJoins || place.mayStopEarly) outputs.ofTables else outputs
 }
 
 private[spark] object ShuffleBound {
@@ -265,13 +269,23 @@ private[spark] object ShuffleBound {
    *
    * @param isInACell whether a single cell's estimate has the survivors that are read here
    * @param isAfterJoins whether the rows that feed no join are being bounded, in place of those that feed one
+   * @param mayStopEarly whether a limit above may leave most of the rows here unread
    */
   private final case class Place(
       feedsAJoin: Boolean = false,
       mayBeReduced: Boolean = false,
       isInACell: Boolean = false,
       isInARecursion: Boolean = false,
-      isAfterJoins: Boolean = false) {
+      isAfterJoins: Boolean = false,
+      mayStopEarly: Boolean = false) {
+
+    /** Where the operator's inputs stand. */
+    def below(plan: LogicalPlan): Place = plan match {
+      case _: Join => copy(feedsAJoin = true)
+      case _: GlobalLimit | _: LocalLimit => copy(mayStopEarly = true)
+      case _: Aggregate | _: Sort | _: Window | _: CubeJoin | _: Materialized => copy(mayStopEarly = false)
+      case _ => this
+    }
 
     /** Whether the rows that move here are in the figure. */
     def counts: Boolean = feedsAJoin || isAfterJoins

@@ -12,7 +12,7 @@ import org.apache.spark.sql.types._
 import org.apache.spark.unsafe.types.{CalendarInterval, UTF8String, VariantVal}
 
 /** Measures values, and forecasts those of the functions whose results can be far larger than their arguments. */
-private object ValueSizes {
+private[spark] object ValueSizes {
   private val WordBytes = 8.0
   private val ShortestMonthMicros = 28.0 * MICROS_PER_DAY
   private val FormatSpecifier = """%(?:\d+\$)?[-#+ 0,(<]*+(\d*+)(?:\.(\d+))?""".r
@@ -108,7 +108,7 @@ private object ValueSizes {
   private def number(value: Any): Double = if (value == null) 0 else value.asInstanceOf[Number].doubleValue
 
   /** Times are reckoned in microseconds. A step that leads nowhere is Spark's to refuse. */
-  private def length(sequence: Sequence, argument: Int => Any): Double = {
+  def length(sequence: Sequence, argument: Int => Any): Double = {
     def exactly(index: Int): BigDecimal = (argument(index), sequence.children(index).dataType) match {
       case (step: CalendarInterval, _) =>
         BigDecimal(step.months * ShortestMonthMicros + step.days.toDouble * MICROS_PER_DAY) + step.microseconds
