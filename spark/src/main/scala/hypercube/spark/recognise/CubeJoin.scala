@@ -16,7 +16,8 @@ import org.apache.spark.sql.internal.SQLConf
 final case class CubeJoin(output: Seq[Attribute], block: MultiJoin, totals: Option[GroupedOutput])(
     val written: LogicalPlan)
     extends LeafNode
-    with JoinBlock {
+    with JoinBlock
+    with HiddenFileScans {
 
   /**
    * What runs instead if a key or a filter raises an error on some row of an input. Spark has inferred its filters
@@ -35,6 +36,8 @@ final case class CubeJoin(output: Seq[Attribute], block: MultiJoin, totals: Opti
   /** Spark's own joins, under this block's column ids. */
   def asWritten: LogicalPlan =
     Project(written.output.zip(output).map { case (value, as) => Alias(value, as.name)(as.exprId) }, written)
+
+  override protected def hiddenPlan: LogicalPlan = written
 
   override def innerChildren: Seq[QueryPlan[_]] = block.sources.map(_.plan)
 

@@ -1,9 +1,13 @@
 package hypercube.spark.recognise
 
+import scala.jdk.CollectionConverters._
+
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
-import org.apache.spark.sql.execution.datasources.LogicalRelation
-import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation
+import org.apache.spark.sql.catalyst.util.{CaseInsensitiveMap, DropMalformedMode}
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation, LogicalRelationWithTable}
+import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, FileTable}
+import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.{ArrayType, MapType, StructType, VariantType}
 
 /**
@@ -14,7 +18,8 @@ import org.apache.spark.sql.types.{ArrayType, MapType, StructType, VariantType}
 private final case class JoinInput(base: LogicalPlan, filters: Seq[Expression], columns: Map[ExprId, Expression]) {
   def overBase(expression: Expression): Expression = FlattenedJoins.substitute(expression, columns)
 
-  def reads(other: LogicalPlan): Boolean = PlanEquivalence.holds(base, other)
+  def reads(other: LogicalPlan): Boolean =
+    PlanEquivalence.holds(base, other) && !base.exists(JoinInput.judgesRowsByColumnsRead)
 
   /** The same input over another copy of its base. */
   def rebased(twin: LogicalPlan): JoinInput = {
@@ -41,6 +46,20 @@ private object JoinInput {
       val below = of(child)
       below.copy(columns = below.columns ++ FlattenedJoins.defined(columns, below.columns))
     case base => JoinInput(base, Nil, base.output.map(column => column.exprId -> column).toMap)
+  }
+
+  /** A reader of text drops or marks a row for a bad value in any column that it is asked for, so aliases cannot share it. */
+  private def judgesRowsByColumnsRead(plan: LogicalPlan): Boolean = {
+    def judges(options: Map[String, String]) = {
+      val named = CaseInsensitiveMap(options)
+      val mark = named.getOrElse("columnNameOfCorruptRecord", SQLConf.get.columnNameOfCorruptRecord)
+      named.get("mode").exists(_.equalsIgnoreCase(DropMalformedMode.name)) || plan.output.exists(_.name == mark)
+    }
+    plan match {
+      case LogicalRelationWithTable(files: HadoopFsRelation, _) => judges(files.options)
+      case table: DataSourceV2Relation if table.table.isInstanceOf[FileTable] => judges(table.options.asScala.toMap)
+      case _ => false
+    }
   }
 
   /** Whatever looks into a nested column stays with Spark, which can then read only the fields that are needed. */

@@ -55,7 +55,10 @@ final class SharedSubplan(session: SparkSession, val plan: LogicalPlan) {
 /** One reader of a [[SharedSubplan]]. */
 final case class Materialized(output: Seq[Attribute], shared: SharedSubplan)
     extends LeafNode
-    with MultiInstanceRelation {
+    with MultiInstanceRelation
+    with HiddenFileScans {
+  override protected def hiddenPlan: LogicalPlan = shared.plan
+
   override def innerChildren: Seq[QueryPlan[_]] = Seq(shared.plan)
 
   override def computeStats(): Statistics = shared.statistics
