@@ -39,6 +39,28 @@ class VersionsTest {
     }
 
     @Test
+    void aCachedTableGivesWayToALoadWithOtherColumns() {
+        it.spark().sql("CACHE LAZY TABLE a");
+        try {
+            it.replace("a=" + it.csv("x,y\n2,3\n"));
+            assertEquals(List.of("[2,3]"), it.rows("SELECT * FROM a"));
+        } finally {
+            it.spark().catalog().clearCache();
+        }
+    }
+
+    @Test
+    void aTransposedViewReadsTheVersionOfItsQuery() {
+        Dataset<Row> turned = it.spark().sql("SELECT 'value' AS name, x FROM a").transpose();
+        turned.createOrReplaceTempView("turned");
+        turned.transpose().createOrReplaceTempView("twice");
+        it.spark().sql("SELECT x, 0 FROM a").transpose().createOrReplaceTempView("named");
+        it.replace("a=" + it.csv("x\n2\n"));
+        assertEquals(List.of("[2,2,2]"), it.rows("SELECT a.x, value, (SELECT max(x) FROM twice) FROM a, turned"));
+        assertFails(ErrorCode.TABLE_CHANGED, "In version 2, a transpose", () -> it.rows("TABLE named"));
+    }
+
+    @Test
     void appendsReplacesAndCarriesOver() {
         LoadVersion appended = it.append("a=" + it.csv("X\n2\n"), "a=" + it.csv("x\n3\n"));
         it.replace("b=" + it.csv("y\nnew\n"));

@@ -8,6 +8,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Transpose;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.command.ResetCommand;
 import org.apache.spark.sql.execution.command.SetCommand;
@@ -26,6 +27,7 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
 
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
+        extensions.injectHintResolutionRule(TransposeSource::recorder);
         extensions.injectPlanNormalizationRule(session -> new BindToOneVersion(session.sparkContext()));
         return BoxedUnit.UNIT;
     }
@@ -59,18 +61,22 @@ public final class OneVersionExtension implements SparkSessionExtensionsProvider
 
         @Override
         public boolean isDefinedAt(LogicalPlan plan) {
-            return plan instanceof DataSourceV2Relation relation
-                    && relation.table() instanceof SnapshotTable
-                    && !relation.options().containsKey(BOUND);
+            return TransposeSource.of(plan).isPresent()
+                    || plan instanceof DataSourceV2Relation relation
+                            && relation.table() instanceof SnapshotTable
+                            && !relation.options().containsKey(BOUND);
         }
 
         @Override
         public LogicalPlan apply(LogicalPlan plan) {
-            DataSourceV2Relation relation = (DataSourceV2Relation) plan;
-            VersionCatalog catalog = (VersionCatalog) relation.catalog().get();
+            VersionCatalog catalog = TransposeSource.catalogOf(plan).orElseThrow();
             if (version == null) {
                 version = catalog.versionForQuery();
             }
+            if (plan instanceof Transpose transposed) {
+                return TransposeSource.of(plan).orElseThrow().bind(transposed, version.number());
+            }
+            DataSourceV2Relation relation = (DataSourceV2Relation) plan;
             SnapshotTable analysed = (SnapshotTable) relation.table();
             SnapshotTable bound = catalog.table(version, analysed.name())
                     .filter(table -> table.schema().equals(relation.schema()))

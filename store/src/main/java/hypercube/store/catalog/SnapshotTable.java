@@ -17,6 +17,12 @@ record SnapshotTable(Store store, String name, Snapshot snapshot) implements Sup
         return store.onDisk(() -> store.snapshots().read(snapshot));
     }
 
+    /** Where the id is the same, Spark gives a new query the columns of the table that it has cached under this name. */
+    @Override
+    public String id() {
+        return snapshot.metadata();
+    }
+
     @Override
     @SuppressWarnings("deprecation")
     public StructType schema() {
