@@ -2,6 +2,7 @@ package hypercube.gateway;
 
 import com.google.common.io.FileBackedOutputStream;
 import hypercube.gateway.internals.SparkInternals;
+import hypercube.store.disk.FolderSync;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.disk.VerifiedOutput;
 import java.io.IOException;
@@ -49,6 +50,13 @@ public final class GatewayFiles {
     /** Atomic, and fails if the target exists. Hadoop's plain rename would move the source into it instead. */
     public static void rename(Path source, Path target) throws IOException {
         FileUtil.rename(of(target), source, target, Rename.NONE);
+    }
+
+    /** Makes the names in a folder, and the way to it, outlast a power cut. HDFS has logged them by the time it answers. */
+    public static void syncFolders(Path folder) throws IOException {
+        if (of(folder) instanceof PlainLocalFileSystem local) {
+            FolderSync.upwardsFrom(local.pathToFile(folder).toPath());
+        }
     }
 
     public static VerifiedOutput create(Path file) throws IOException {
@@ -115,6 +123,7 @@ public final class GatewayFiles {
         var draft = new Path(file.getParent(), "." + UUID.randomUUID());
         write(draft, text.getBytes(StandardCharsets.UTF_8));
         FileUtil.rename(of(file), draft, file, Rename.OVERWRITE);
+        syncFolders(file.getParent());
     }
 
     /** Of several callers at once, one writes the file, and it appears whole. */
@@ -132,6 +141,7 @@ public final class GatewayFiles {
         } finally {
             of(file).delete(draft, false);
         }
+        syncFolders(file.getParent());
     }
 
     public static byte[] read(Path file, long offset, int maxBytes) throws IOException {

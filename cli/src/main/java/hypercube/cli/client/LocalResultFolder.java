@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import hypercube.gateway.Json;
 import hypercube.gateway.result.ResultParts;
+import hypercube.store.disk.FolderSync;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -75,7 +76,7 @@ public record LocalResultFolder(Path path, Path root) implements ResultDestinati
             var next = Files.writeString(path.resolve("." + file + ".next"), text);
             StagingFolder.sync(next);
             Files.move(next, path.resolve(file), ATOMIC_MOVE);
-            StagingFolder.sync(path);
+            FolderSync.upwardsFrom(path);
         } catch (IOException unwritable) {
             throw new UncheckedIOException(unwritable);
         }

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.gateway.result.ResultParts;
+import hypercube.store.disk.FolderSync;
 import hypercube.store.disk.LocationParser;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -118,7 +119,7 @@ public final class StagingFolder implements AutoCloseable {
             }
             Files.createDirectories(target.getParent());
             Files.move(folder, target, ATOMIC_MOVE);
-            sync(target.getParent());
+            FolderSync.upwardsFrom(target.getParent());
         } catch (IOException failed) {
             requireFree(target);
             throw new UncheckedIOException(failed);

@@ -3,6 +3,7 @@ package hypercube.cli.client;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import hypercube.store.error.CodedException;
@@ -10,12 +11,33 @@ import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StagingFolderTest {
     @TempDir
     Path folder;
+
+    @Test
+    void theNewFoldersAboveAResultAreSynced() throws IOException {
+        Path events = folder.resolve("syncs.jfr");
+        try (var recording = new Recording();
+                var staging = StagingFolder.of(folder.resolve("a/b/c"), folder)) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            staging.publish();
+            recording.dump(events);
+        }
+        var synced = RecordingFile.readAllEvents(events).stream()
+                .map(event -> event.getString("path"))
+                .toList();
+        for (Path above : List.of(folder.resolve("a/b"), folder.resolve("a"), folder)) {
+            assertTrue(synced.contains(above.toString()), above + " is not among " + synced);
+        }
+    }
 
     @Test
     void anUnpublishedDraftLeavesNothingNotEvenParents() {

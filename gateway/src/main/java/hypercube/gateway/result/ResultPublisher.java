@@ -34,6 +34,14 @@ public final class ResultPublisher implements AutoCloseable {
         if (target.isRoot() || GatewayFiles.of(target).exists(target)) {
             throw taken(target);
         }
+        for (Path folder = target; folder != null; folder = folder.getParent()) {
+            if (folder.getName().matches("(?s)\\..+\\.drafts")) {
+                throw new CodedException(
+                        ErrorCode.BAD_OPTION,
+                        "The name %s is kept for another result's drafts, which get deleted. Choose another."
+                                .formatted(folder.getName()));
+            }
+        }
         this.target = target;
         this.drafts = new Path(target.getParent(), "." + target.getName() + ".drafts");
         this.mine = new Path(drafts, UUID.randomUUID().toString());
@@ -80,12 +88,14 @@ public final class ResultPublisher implements AutoCloseable {
                 Stream.of(GatewayFiles.of(draft)
                                 .listStatus(draft, file -> !file.getName().equals(REPORT)))
                         .collect(Collectors.toMap(file -> file.getPath().getName(), FileStatus::getLen)));
+        GatewayFiles.syncFolders(draft);
         try {
             GatewayFiles.rename(draft, target);
         } catch (FileAlreadyExistsException e) {
             throw taken(target);
         }
         published = true;
+        GatewayFiles.syncFolders(target);
     }
 
     private static Path part(Path folder, int index) {

@@ -11,6 +11,7 @@ public final class GatewayExtension implements SparkSessionExtensionsProvider {
     public BoxedUnit apply(SparkSessionExtensions extensions) {
         extensions.injectParser((session, parser) -> new GatewayParser((SparkSession) session, parser));
         extensions.injectPlanNormalizationRule(session -> new LocalProcedureResultRule());
+        extensions.injectPlanNormalizationRule(session -> new FileListingRule());
         return BoxedUnit.UNIT;
     }
 }
