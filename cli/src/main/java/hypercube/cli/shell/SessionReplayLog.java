@@ -4,14 +4,14 @@ import hypercube.cli.client.GatewaySession;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.spark.sql.Row;
 
 /**
@@ -19,21 +19,29 @@ import org.apache.spark.sql.Row;
  *
  * <p>It logs the state that a statement left, and not its text: a pin as the version's number, and a variable as its
  * value. Only a view or a function is made again from its text, and is then checked against the original.
+ *
+ * <p>A view that all sessions of a gateway share is never made again, since that would change it for the others. The
+ * next gateway may lack it, but must not have another in place of one that the shell's statements have touched.
  */
 final class SessionReplayLog {
     /** A row of {@code CALL session_state()}. A view or a function has no {@code restore}. */
-    private record StateRow(String digest, List<String> restore, String remove) {}
+    private record StateRow(String digest, List<String> restore, String remove) {
+        boolean isShared() {
+            return restore != null && restore.isEmpty();
+        }
+    }
 
     private final List<String> statements = new ArrayList<>();
-    private final Set<String> changedItems = new HashSet<>();
-    /** As the last statement left it; null until a gateway has been reached. */
+    /** What the statements have made of each item that they touched; null for one that they removed. */
+    private final Map<String, StateRow> expected = new HashMap<>();
+
+    /** The follower's, as the last statement left it. Null until it is checked, as each gateway has settings of its own. */
     private Map<String, StateRow> state;
 
     /** How far each gateway has got with the log. The shell returns to one after a query's trial at another. */
     private final Map<GatewaySession, Integer> applied = new WeakHashMap<>();
 
     private GatewaySession follower;
-    private boolean checked = true;
 
     /** A statement whose changes have not been looked at, as when it was cancelled half-way; otherwise null. */
     private String unlogged;
@@ -42,7 +50,7 @@ final class SessionReplayLog {
     void replayAt(GatewaySession gateway) {
         if (gateway != follower) {
             follower = gateway;
-            checked = statements.isEmpty();
+            state = null;
             unlogged = null;
         } else if (unlogged != null) {
             logChanges(gateway);
@@ -56,16 +64,15 @@ final class SessionReplayLog {
             }
         }
         if (state == null) {
-            state = stateAt(gateway);
-        }
-        if (!checked) {
             var replayed = stateAt(gateway);
-            for (String name : changedItems) {
-                if (!Objects.equals(state.get(name), replayed.get(name))) {
+            expected.forEach((name, item) -> {
+                StateRow found = replayed.get(name);
+                boolean isLeftBehind = found == null && item != null && item.isShared();
+                if (!isLeftBehind && !Objects.equals(item, found)) {
                     throw unrestorable("The " + name + " would no longer be the same.");
                 }
-            }
-            checked = true;
+            });
+            state = replayed;
         }
     }
 
@@ -81,19 +88,29 @@ final class SessionReplayLog {
         var after = stateAt(gateway);
         state.forEach((name, item) -> {
             if (!after.containsKey(name)) {
-                changedItems.add(name);
-                statements.add(item.remove);
+                expected.put(name, null);
+                if (!item.isShared()) {
+                    statements.add(item.remove);
+                }
             }
         });
         after.forEach((name, item) -> {
-            if (!item.equals(state.get(name))) {
-                changedItems.add(name);
+            // A statement may have defined a shared view just as this gateway already had it.
+            if (!item.equals(state.get(name)) || item.isShared() && mentions(unlogged, name)) {
+                expected.put(name, item);
                 statements.addAll(item.restore == null ? List.of(unlogged) : item.restore);
             }
         });
         state = after;
         applied.put(gateway, statements.size());
         unlogged = null;
+    }
+
+    private static boolean mentions(String sql, String sharedItem) {
+        String name = sharedItem.substring(sharedItem.indexOf('.') + 1);
+        return Pattern.compile("(?iu)(?<!\\w)" + Pattern.quote(name) + "(?!\\w)")
+                .matcher(sql)
+                .find();
     }
 
     private static Map<String, StateRow> stateAt(GatewaySession gateway) {

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
@@ -50,6 +51,9 @@ class FailoverTest {
     private static Client withViewOfChangedTable;
     private static Client withViewsOfFiles;
     private static Client withViewOfChangedFolder;
+    private static Client withGlobalView;
+    private static Client withCatalogView;
+    private static Client withLostGlobalView;
     private static String valuesBefore;
     private static CompletableFuture<String> interrupted;
 
@@ -120,6 +124,10 @@ class FailoverTest {
         Files.writeString(days.resolve("wednesday.csv"), "wednesday");
         operator.ask(load("t", "x\n2\n", true) + load("u", "x,y\n1,2\n", false));
 
+        withGlobalView = new Client("CREATE GLOBAL TEMP VIEW watch AS SELECT 'today'");
+        withCatalogView = new Client("CREATE VIEW spark_catalog.default.kept AS SELECT 'today' AS day");
+        withLostGlobalView = new Client("DECLARE n = 7; CREATE GLOBAL TEMP VIEW lost AS SELECT 'today'");
+
         var busy = new Client("");
         interrupted = CompletableFuture.supplyAsync(
                 () -> busy.ask("CALL run('SELECT sum(hash(id)) FROM range(0, 1e15, 1, 1)', id => 'endless')"));
@@ -134,6 +142,41 @@ class FailoverTest {
     static void stop() throws InterruptedException {
         OPENED.forEach(FailoverSession::close);
         gateway.kill();
+    }
+
+    @Test
+    void theNextGatewaysViewIsNotTakenForTheSessionsOwn() {
+        new Client("""
+                CREATE GLOBAL TEMP VIEW watch AS SELECT 'yesterday';
+                CREATE VIEW spark_catalog.default.kept AS SELECT 'yesterday' AS day""");
+        String message = failureOf(withGlobalView, "TABLE global_temp.watch").message();
+        assertTrue(message.contains("watch would no longer be the same"), message);
+        message = failureOf(withCatalogView, "TABLE spark_catalog.default.kept").message();
+        assertTrue(message.contains("kept would no longer be the same"), message);
+        assertEquals("7", withLostGlobalView.ask("SELECT n"));
+        assertEquals(
+                ErrorCode.BAD_SQL,
+                failureOf(withLostGlobalView, "TABLE global_temp.lost").code());
+    }
+
+    /** Three sessions stand for three gateways, each with its own value of a setting. */
+    @Test
+    void aGatewaysOwnSettingIsNotCarriedToTheNext() {
+        var log = new SessionReplayLog();
+        for (int move = 0; move < 3; move++) {
+            var gateways =
+                    FailoverSession.remote(gateway.urls(), new ProgressLine(System.err, ProgressLine.Screen.PLAIN));
+            OPENED.add(gateways);
+            var session = gateways.current();
+            session.execute("SET folder=of-gateway-" + move, Map.of());
+            log.replayAt(session);
+            String sql = "DECLARE n%d = 1".formatted(move);
+            log.record(session, sql, () -> session.execute(sql, Map.of()));
+            assertEquals(
+                    "of-gateway-" + move,
+                    session.execute("SET folder", Map.of()).get(0).getString(1));
+            assertEquals(1, session.execute("SELECT n0", Map.of()).get(0).getInt(0));
+        }
     }
 
     @Test

@@ -9,6 +9,7 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 import com.google.common.hash.Hashing;
 import hypercube.gateway.access.SessionSettingsGuard;
 import hypercube.gateway.internals.SparkInternals;
+import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeMap;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.analysis.NoSuchNamespaceException;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.catalog.SessionCatalog;
 import org.apache.spark.sql.catalyst.catalog.TemporaryViewRelation;
@@ -40,6 +42,7 @@ import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.types.TimestampType;
+import org.apache.spark.types.variant.Variant;
 import org.apache.spark.unsafe.types.UTF8String;
 import org.apache.spark.unsafe.types.VariantVal;
 
@@ -67,7 +70,8 @@ final class SessionProcedures {
                                 Stream.of(namespace(session)),
                                 variables(session),
                                 views(catalog),
-                                functions(catalog))
+                                functions(catalog),
+                                call.user().mayDoAnything() ? sharedViews(catalog) : Stream.<Row>empty())
                         .flatMap(items -> items)
                         .toList());
     }
@@ -132,15 +136,47 @@ final class SessionProcedures {
     }
 
     private static Stream<Row> views(SessionCatalog catalog) {
-        return asJava(catalog.getTempViewNames()).stream().map(name -> {
-            TemporaryViewRelation stored = catalog.getRawTempView(name).get();
-            CatalogTable view = stored.tableMeta();
-            String source = stored.plan().isDefined()
-                    ? sourceOf(stored.plan().get())
-                    : view.viewText().toString();
-            String text = view.schema().toDDL() + source + new TreeMap<>(asJava(view.properties()));
-            return definition("view " + name, text, "DROP VIEW " + quoteIdentifier(name));
-        });
+        return asJava(catalog.getTempViewNames()).stream()
+                .map(name -> definition(
+                        "view " + name,
+                        textOf(catalog.getRawTempView(name).get()),
+                        "DROP VIEW " + quoteIdentifier(name)));
+    }
+
+    /** These belong to the gateway, so no statement restores them, and another session may drop one at any moment. */
+    private static Stream<Row> sharedViews(SessionCatalog catalog) {
+        var texts = new TreeMap<String, String>();
+        var global = catalog.globalTempViewManager();
+        for (String name : asJava(global.listViewNames("*"))) {
+            global.get(name).foreach(view -> texts.put(catalog.globalTempDatabase() + "." + name, textOf(view)));
+        }
+        var permanent = catalog.externalCatalog();
+        for (String database : asJava(permanent.listDatabases())) {
+            try {
+                for (CatalogTable view : asJava(permanent.getTablesByName(database, permanent.listTables(database)))) {
+                    texts.put(
+                            database + "." + view.identifier().table(),
+                            view.schema().toDDL()
+                                    + view.viewText()
+                                    + view.storage().locationUri());
+                }
+            } catch (Exception failed) {
+                if (!(failed instanceof NoSuchNamespaceException)) {
+                    throw failed;
+                }
+            }
+        }
+        return texts.entrySet().stream()
+                .map(view ->
+                        RowFactory.create("shared view " + view.getKey(), digest(view.getValue()), List.of(), null));
+    }
+
+    private static String textOf(TemporaryViewRelation stored) {
+        CatalogTable view = stored.tableMeta();
+        String source = stored.plan().isDefined()
+                ? sourceOf(stored.plan().get())
+                : view.viewText().toString();
+        return view.schema().toDDL() + source + new TreeMap<>(asJava(view.properties()));
     }
 
     /**
@@ -193,7 +229,7 @@ final class SessionProcedures {
         } else if (value instanceof UTF8String text) {
             sql = "X'" + HexFormat.of().formatHex(text.getBytes()) + "'";
         } else if (value instanceof VariantVal variant) {
-            sql = "parse_json(%s)".formatted(constant(UTF8String.fromString(variant.toString()), DataTypes.StringType));
+            sql = variant(new Variant(variant.getValue(), variant.getMetadata()));
         } else if (type instanceof TimestampType) {
             sql = "timestamp_micros(" + value + ")";
         } else if (type instanceof ArrayType array) {
@@ -215,6 +251,47 @@ final class SessionProcedures {
             sql = new Literal(value, type).sql();
         }
         return "CAST(%s AS %s)".formatted(sql, type.sql());
+    }
+
+    /** JSON has no dates and only one kind of number, so it serves only for the parts that it keeps exactly. */
+    private static String variant(Variant value) {
+        if (survivesJson(value)) {
+            return "parse_json(%s)".formatted(text(value.toJson(ZoneOffset.UTC)));
+        }
+        String typed = switch (value.getType()) {
+            case OBJECT ->
+                "to_variant_object(%s)".formatted(call("map", value.objectSize(), i -> {
+                    var field = value.getFieldAtIndex(i);
+                    return text(field.key) + ", " + variant(field.value);
+                }));
+            case ARRAY -> call("array", value.arraySize(), i -> variant(value.getElementAtIndex(i)));
+            case DECIMAL -> value.getDecimalWithOriginalScale().toPlainString() + "BD";
+            case DOUBLE -> constant(value.getDouble(), DataTypes.DoubleType);
+            case FLOAT -> constant(value.getFloat(), DataTypes.FloatType);
+            case DATE -> constant((int) value.getLong(), DataTypes.DateType);
+            case TIMESTAMP -> constant(value.getLong(), DataTypes.TimestampType);
+            case TIMESTAMP_NTZ -> constant(value.getLong(), DataTypes.TimestampNTZType);
+            case BINARY -> constant(value.getBinary(), DataTypes.BinaryType);
+            default -> "raise_error('No SQL gives a VARIANT that holds a %s.')".formatted(value.getType());
+        };
+        return "CAST(%s AS VARIANT)".formatted(typed);
+    }
+
+    private static boolean survivesJson(Variant value) {
+        return switch (value.getType()) {
+            case NULL, BOOLEAN, LONG, STRING -> true;
+            case DECIMAL ->
+                value.getDecimalWithOriginalScale().scale() > 0
+                        && value.getDecimalWithOriginalScale().equals(value.getDecimal());
+            case OBJECT ->
+                IntStream.range(0, value.objectSize()).allMatch(i -> survivesJson(value.getFieldAtIndex(i).value));
+            case ARRAY -> IntStream.range(0, value.arraySize()).allMatch(i -> survivesJson(value.getElementAtIndex(i)));
+            default -> false;
+        };
+    }
+
+    private static String text(String value) {
+        return constant(UTF8String.fromString(value), DataTypes.StringType);
     }
 
     private static String element(SpecializedGetters container, int index, DataType type) {

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.spark.SparkConf;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -63,6 +65,69 @@ class ProceduresTest {
     static void stop() {
         session.stop();
         System.clearProperty("spark.master");
+    }
+
+    @Test
+    void aResultIsNeverPublishedAmongAnothersDrafts() {
+        for (String out : List.of("beside/.ring.drafts", "beside/.ring.drafts/inner")) {
+            var failure = failure(
+                    "CALL run('SELECT 1', :out)",
+                    Map.of("out", home.resolve(out).toString()));
+            assertEquals(ErrorCode.BAD_OPTION, failure.code(), failure.message());
+        }
+    }
+
+    @Test
+    void aCacheOfAResultIsNotTakenForItsSuccessor() throws IOException {
+        Path out = home.resolve("cached");
+        row("CALL run('SELECT 1 AS n', :out)", "out", out.toString());
+        try {
+            session.read().parquet(out.toString()).cache().count();
+            var same = session.newSession().read().parquet(out.toString());
+            assertTrue(same.storageLevel().useMemory(), "The cache serves the same files");
+            Files.move(out, home.resolve("set-aside"));
+            row("CALL run('SELECT 2 AS n', :out)", "out", out.toString());
+            assertEquals(
+                    2,
+                    session.newSession().read().parquet(out.toString()).first().getInt(0));
+        } finally {
+            session.catalog().clearCache();
+        }
+    }
+
+    @Test
+    void theNewFoldersAboveAResultAreSynced() throws IOException {
+        Path out = home.resolve("new/deep/result");
+        Path events = home.resolve("syncs.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            row("CALL run('SELECT 1', :out)", "out", out.toString());
+            recording.dump(events);
+        }
+        var synced = RecordingFile.readAllEvents(events).stream()
+                .map(event -> event.getString("path"))
+                .toList();
+        for (Path folder : List.of(out, out.getParent(), home.resolve("new"), home)) {
+            assertTrue(synced.contains(folder.toString()), folder + " is not among " + synced);
+        }
+    }
+
+    @Test
+    void aVariantIsRestoredWithItsTypes() {
+        SparkSession first = session.newSession();
+        SparkSession second = session.newSession();
+        first.sql("""
+                DECLARE held = to_variant_object(named_struct('day', DATE '2026-01-01', 'double', 0.1D, 'float', 0.1F,
+                  'moment', TIMESTAMP '2026-01-01 01:02:03.000004', 'clock', TIMESTAMP_NTZ '2026-01-01 01:02:03',
+                  'bytes', X'00FF', 'price', 1.50, 'whole', 100BD, 'list', array(double('NaN'), NULL),
+                  'plain', parse_json('{"b": [], "a": [0.05, 1, true, "x", {}]}')))""");
+        String state = "CALL session_state()";
+        Row held = first.sql(state).where("item = 'variable held'").first();
+        held.<String>getList(2).forEach(second::sql);
+        String sql = "SELECT schema_of_variant(held), to_json(held)";
+        assertEquals(first.sql(sql).first(), second.sql(sql).first());
+        assertEquals(held, second.sql(state).where("item = 'variable held'").first());
     }
 
     @Test
