@@ -9,7 +9,7 @@ union of two joins' products in both orders.
 first had come to its end, although the first might be waiting for another join, or for the lock of a cached block.
 
 **Fix.** `JoinReaders` and its reads take locks. A second reader no longer waits: `JoinStageScheduler.commitAhead` fixes the partition's slices at once, and
-both readers repeat them.
+both readers repeat them. That [could lose rows](bug-slices-left-behind-a-second-reader.md) at first.
 
 **Test.** `RereadJoinTest.byTwoThreadsOfOneTask` and `whileAnotherReaderStandsStill`.
 

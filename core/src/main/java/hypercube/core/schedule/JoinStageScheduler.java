@@ -246,12 +246,13 @@ public final class JoinStageScheduler {
     /**
      * Commits a partition while its owner is still reading it, so that another reader need not wait for that one, which
      * may be waiting for it in turn. The partition gets the rest of the owner's group, or all that waits if it is the
-     * last. The owner then goes on as if it repeated the partition.
+     * last. The owner then goes on as if it repeated the partition. It no longer attends its group, since it will take
+     * none of the slices that a failed attempt may yet give back to it.
      */
     private void commitAhead(TaskAttemptState owner) {
         Set<FetchGroup> rest = new LinkedHashSet<>();
         if (owner.group != null) {
-            rest.add(owner.group);
+            rest.add(leave(owner));
         }
         if (partitions.uncommitted() == 1) {
             rest.addAll(groups.attended());

@@ -47,8 +47,10 @@ final class OutputPartitionTracker {
         return attempts;
     }
 
+    /** Another reader does not count, since it may be standing still until this one has come to its end. */
     boolean othersAreWorking(TaskAttemptState state) {
         return attempts.values().stream()
+                .filter(other -> other.attempt.execution() == state.attempt.execution())
                 .anyMatch(other -> other.group != null && other.attempt.task() != state.attempt.task());
     }
 
