@@ -31,6 +31,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.execution.LogicalRDD;
+import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.hypercube.ReplicatedRdd;
 import org.apache.spark.sql.hypercube.SparkSchedulerState;
 import org.apache.spark.sql.types.DataTypes;
@@ -178,6 +179,39 @@ class ChangingExecutorsTest {
         var outcome = Outcome.of(spark, sql).assertAnswer(new Answer(List.of("100000")));
         double mayMove = 1.5 * outcome.figure("estimated_rows");
         assertTrue(mayMove >= 2 * 100_000, outcome::toString);
+    }
+
+    /** Both large splits are best read on the same executor, whose loss would break off every cell's fetch. */
+    @Test
+    @KnownIssue(name = "unequal-mappers-exhausted", failsWith = "One mapper's rows cannot be fetched twice")
+    void theEstimateCoversFetchingTheRowsOfOneMapperTwice() {
+        defineRowsOn(Collections.nCopies(2, Collections.min(executors.ids())));
+        spark.conf().set("spark.hypercube.workers", 12);
+        var sql = """
+            SELECT count(*) FROM (SELECT n, rpad(n, 600, 'x') AS text FROM placed LATERAL VIEW explode(sequence(1, 49993 + id)) AS n) a
+            JOIN range(0, 50000, 1, 3) b ON b.id = a.n - 1 AND substr(a.text, int(b.id % 100) + 1, 1) != ''""";
+        var outcome = Outcome.of(spark, sql).assertAnswer(new Answer(List.of("100000")));
+        double retryBudget = 1.5 * outcome.figure("estimated_rows") - outcome.figure("shuffled_rows");
+        assertTrue(retryBudget >= 100_000, "One mapper's rows cannot be fetched twice");
+    }
+
+    /** An executor that is cut off has the cell's output discarded, is given the cell itself, and is then lost. So the query makes it three times. */
+    @Test
+    @KnownIssue(name = "single-cell-exhausted", failsWith = "would shuffle over 1.5 times the estimate")
+    void aSingleCellsOutputMayBeDiscardedAndThenLost() {
+        var sql = "SELECT a.id, b.id FROM hops a JOIN hops b ON b.src = a.dst";
+        Hypercube.expect(spark.sql(sql));
+        try (var query = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {})) {
+            var execution = spark.sql(sql).queryExecution();
+            SQLExecution.withNewExecutionId(execution, Option.empty(), () -> {
+                var cell = RepeatedLossesTest.find(SingleCellJoinRdd.class, execution.toRdd());
+                long rows = cell.count();
+                assertEquals(rows, cell.count());
+                assertEquals(rows, assertDoesNotThrow(cell::count));
+                return rows;
+            });
+        }
     }
 
     @Test
