@@ -181,6 +181,7 @@ class FirstEstimateTest {
                 "SELECT explode(ids) AS k FROM (SELECT collect_list(id) AS ids FROM t GROUP BY src)",
                 "SELECT count(DISTINCT dst) AS k FROM t GROUP BY ROLLUP (src, kind)",
                 "SELECT id AS k FROM t ORDER BY cents LIMIT 5000",
+                "SELECT src AS k FROM t EXCEPT ALL SELECT kind FROM kinds",
                 "SELECT id AS k FROM t WHERE dst NOT IN (SELECT nullif(account, 5) FROM watchlist) UNION SELECT src FROM t"
             })
     void aBoundIsNeverPassedAndGoesByTheData(String input) {

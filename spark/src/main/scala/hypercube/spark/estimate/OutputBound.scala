@@ -102,12 +102,20 @@ private final class OutputBound(session: SparkSession, counts: InputCounts, coun
   /** An outer generator gives a row for an empty array too. */
   private def ofGenerator(generate: Generate, inputRows: Double): Double = generate.generator match {
     case _: JsonTuple => inputRows
+    case _: ReplicateRows => groupedBy(generate.child).fold(Unbounded)(rows)
     case stack: Stack => inputRows * stack.children.size
     case each @ (_: ExplodeBase | _: Inline) =>
       val array = each.children.head
       val collected = collectedFrom(generate.child, array).map(rows(_) + inputRows)
       collected.getOrElse(times(inputRows, longest(generate.child, array).max(1)))
     case _ => Unbounded
+  }
+
+  /** EXCEPT ALL and INTERSECT ALL group their inputs' rows, and repeat no group more often than it had rows. */
+  private def groupedBy(plan: LogicalPlan): Option[LogicalPlan] = plan match {
+    case _: Filter | _: Project => groupedBy(plan.children.head)
+    case Aggregate(_, _, child, _) => Some(child)
+    case _ => None
   }
 
   /** If each row's array has been collected from a group, the rows that were grouped. */
