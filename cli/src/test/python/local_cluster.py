@@ -16,13 +16,14 @@ from pathlib import Path
 import pyarrow
 import pyarrow.parquet
 from pyspark.sql import SparkSession
+from pyspark.sql.connect.session import SparkSession as ConnectSession
 
 LAUNCHER = Path(__file__).resolve().parents[4] / "hypercube"
 TRIANGLES = """SELECT count(*) FROM edges x JOIN edges y ON x.dst = y.src
                JOIN edges z ON y.dst = z.src AND z.dst = x.src"""
 
 # A session that is collected takes the locks of the client's pool of threads, and deadlocks a thread that holds one.
-SparkSession.__del__ = lambda session: None
+ConnectSession.__del__ = lambda session: None
 
 
 def triangles(edges):

@@ -17,13 +17,14 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from pyspark.sql import SparkSession
+from pyspark.sql.connect.session import SparkSession as ConnectSession
 
 ADMIN_TOKEN = "an-admin-token-for-tests"
 SECRET = "a-cluster-secret-for-tests"
 ACCOUNTS = 300
 
 # A session that is collected waits for the client's pool of threads, and so deadlocks if one of those collects it.
-SparkSession.__del__ = lambda session: None
+ConnectSession.__del__ = lambda session: None
 
 
 def pytest_sessionfinish(session):

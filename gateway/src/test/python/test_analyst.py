@@ -1,6 +1,7 @@
 """What an analyst can do with the stock client."""
 
 import contextlib
+import gc
 import json
 import ssl
 import time
@@ -210,6 +211,13 @@ def test_a_session_can_be_stopped(gateway, add_user):
     session = gateway.connect(add_user("brief"))
     session.sql("CALL gateway()")
     session.client.release_session()
+
+
+def test_the_garbage_collector_closes_no_session_of_these_tests(gateway, admin):
+    """Closing takes the locks of the client's pool of threads, which the collecting thread may hold."""
+    client = gateway.connect(ADMIN_TOKEN).client
+    gc.collect()
+    assert not client.is_closed
 
 
 def test_the_web_pages_are_for_operators(gateway, add_user):
