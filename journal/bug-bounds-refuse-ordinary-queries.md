@@ -18,4 +18,4 @@ large ones from the optimiser, and replaces variables by their values. A small o
 
 **Test.** `ValueLimitsTest`. Its four constants that fit nowhere are still refused, now with `OUT_OF_MEMORY` in place of `BAD_SQL`.
 
-**Cost.** A gateway again computes a large constant where SQL demands one, within its budget. A pad to a huge length with an empty filler is still refused, although its result is short.
+**Cost.** A gateway again computes a large constant where SQL demands one, within its budget. A pad to a huge length with an empty filler was still refused, which was [mended later](bug-empty-pad-refused.md).

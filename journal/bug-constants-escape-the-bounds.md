@@ -15,4 +15,4 @@ A `DECLARE` computes its value after planning, and only planning had a budget fo
 **Cost.** A variable's default may take a sixteenth of the heap. A call over a column that only may be a constant, as after a union, is measured in the tasks.
 
 **What stays open.** The size of a plan has no bound, which is `doubling-plan-fills-gateway`. A forecast would refuse ordinary chains of aliases that Spark never expands, and
-Spark has no hook inside the rules that expand them. By the code, a constant that reaches a call only through an equality, as in `s = 'x' AND ...`, is not followed either.
+Spark has no hook inside the rules that expand them. A constant that reaches a call only through an equality was [bounded later](bug-constant-through-an-equality.md).

@@ -51,6 +51,7 @@ class ValueLimitsTest {
                 "SELECT size(sequence(1L, n)) FROM VALUES (2000000000L) AS t(n)",
                 "SELECT 1 FROM VALUES (2000000000L) AS t(n) WHERE size(sequence(1L, n)) > 0",
                 "SELECT size(sequence(1L, 2000000000L * size(array(id)))) FROM range(1)",
+                "SELECT lpad('a', 2000000000, 0)",
                 "SELECT hash(array_repeat(id, 2000000000)) FROM range(1)",
                 "SELECT replace(s, 'a', s) FROM VALUES (repeat('a', 500000)) AS t(s)",
                 "SELECT regexp_replace(s, '.+', repeat('$0', 200000)) FROM VALUES (repeat('a', 500000)) AS t(s)",
@@ -115,6 +116,25 @@ class ValueLimitsTest {
         assertTrue(query.first().getString(0).length() > 12_000_000);
     }
 
+    /** The optimiser would put the 'x' in the column's place, and fold the calls into a literal of over 8 MB. */
+    @ParameterizedTest
+    @CsvSource({"'repeat(%s, 60)', 4", "hex(%s), 23"})
+    void norDoesOneThatComesThroughAnEquality(String call, int times) {
+        String nested = "s";
+        String aliased = "SELECT s, z, s AS t FROM p";
+        for (int step = 0; step < times; step++) {
+            nested = call.formatted(nested);
+            aliased = "SELECT s, z, %s AS t FROM (%s)".formatted(call.formatted("t"), aliased);
+        }
+        for (String from : List.of("(SELECT *, %s AS t FROM p)".formatted(nested), "(" + aliased + ")")) {
+            var query = session.sql("WITH p AS (SELECT max(chr(id)) AS s, max(chr(id + 2)) AS z FROM range(120, 121)) "
+                    + "SELECT s FROM " + from + " WHERE s = 'x' AND t < z");
+            int length = query.queryExecution().optimizedPlan().toString().length();
+            assertTrue(length < 1_000_000, "The plan has %,d characters".formatted(length));
+            assertEquals("x", query.first().getString(0));
+        }
+    }
+
     @Test
     void aSmallConstantIsStillFolded() {
         var query = session.sql("SELECT upper(s) || size(sequence(1, 5000)) AS t FROM (SELECT 'x' AS s FROM range(1))");
@@ -155,6 +175,9 @@ class ValueLimitsTest {
             SELECT try_to_binary(repeat('z', int(id)), 'hex') FROM range(3, 4)                    # null
             SELECT try_add(DATE'2020-01-01', int(id DIV 0)) FROM VALUES (3) AS t(id)              # null
             SELECT try_add(DATE'2020-01-01', int(id)) FROM range(3, 4)                            # 2020-01-04
+            SELECT lpad('a', 2000000000, '')                                                      # a
+            SELECT rpad(string(id), 2000000000, substr('a', 2 + int(id))) FROM range(1)           # 0
+            SELECT hex(lpad(b, 2000000000, x'')) FROM VALUES (x'01') AS t(b)                      # 01
             SELECT get(sequence(1L, 5000L), 9000)                                                 # null
             SELECT size(sequence(id, 1)) FROM range(3, 4)                                         # 3
             SELECT concat_ws(s, NULL, 'a', array('b')) || upper(s) FROM VALUES ('x') AS t(s)      # axbX

@@ -88,16 +88,31 @@ private object MeasureLocalValues extends Rule[LogicalPlan] {
   }
 }
 
-/** Keeps the optimiser from folding a large constant, whether it is written out or put together from aliases. */
+/**
+ * Keeps the optimiser from folding a large constant, whether it is written out or put together from aliases. Any other
+ * column may become a constant too, as in `s = 'x' AND ...`, so a long chain of growing calls is bounded whatever it reads.
+ */
 private object LeaveLargeConstantsToTasks extends Rule[LogicalPlan] {
+
+  /** A step makes a value about four times as large at most. A call with a forecast, as `repeat(s, 60)`, is three. */
+  private val MostUnboundedSteps = 8
+
   override def apply(plan: LogicalPlan): LogicalPlan = {
     val constants = mutable.Set.empty[ExprId]
     val outputs = mutable.Map.empty[Long, Seq[Attribute]]
+    val stepsByAlias = mutable.Map.empty[ExprId, Int].withDefaultValue(0)
 
     /** The optimiser puts a constant in the place of its alias. */
     def becomesFoldable(expression: Expression): Boolean =
-      expression.references.forall(column => constants(column.exprId)) &&
-        expression.transform { case column: Attribute => Literal(null, column.dataType) }.foldable
+      expression.references.forall(column => constants(column.exprId)) && isFoldableButForColumns(expression)
+
+    def steps(expression: Expression): Int = expression match {
+      case column: Attribute => stepsByAlias(column.exprId)
+      case _ => ownSteps(expression) + expression.children.map(steps).maxOption.getOrElse(0)
+    }
+
+    def endsLongChain(expression: Expression): Boolean =
+      ownSteps(expression) > 0 && steps(expression) > MostUnboundedSteps && isFoldableButForColumns(expression)
 
     def bounded(expression: Expression): Expression = expression match {
       case BoundedCall(call, _) => BoundedCall(call.mapChildren(bounded), foldsLarge = false)
@@ -107,6 +122,7 @@ private object LeaveLargeConstantsToTasks extends Rule[LogicalPlan] {
       case _: LeafExpression => expression
       case _ if expression.references.nonEmpty && becomesFoldable(expression) && ValueSizes.mayGrow(expression) =>
         BoundedCall(expression.mapChildren(bounded), foldsLarge = false)
+      case _ if endsLongChain(expression) => BoundedCall(expression.mapChildren(bounded), foldsLarge = false)
       case _ => expression.mapChildren(bounded)
     }
 
@@ -117,14 +133,26 @@ private object LeaveLargeConstantsToTasks extends Rule[LogicalPlan] {
         outputs(definition.id) = definition.output
         definition
       case reference: CTERelationRef =>
-        for ((own, defined) <- reference.output.zip(outputs.getOrElse(reference.cteId, Nil)))
+        for ((own, defined) <- reference.output.zip(outputs.getOrElse(reference.cteId, Nil))) {
           if (constants(defined.exprId)) constants += own.exprId
+          stepsByAlias(own.exprId) = stepsByAlias(defined.exprId)
+        }
         reference
       case operator =>
         val changed = operator.mapExpressions(bounded)
         constants ++= operator.expressions.collect { case alias: Alias if becomesFoldable(alias.child) => alias.exprId }
+        stepsByAlias ++= operator.expressions.collect { case alias: Alias => alias.exprId -> steps(alias.child) }
         // Some functions demand an argument that is foldable.
         if (changed.resolved) changed else operator
     }
+  }
+
+  private def isFoldableButForColumns(expression: Expression): Boolean =
+    expression.transform { case column: Attribute => Literal(null, column.dataType) }.foldable
+
+  private def ownSteps(expression: Expression): Int = expression match {
+    case _: Unevaluable | _: NamedExpression | _: BoundedValue => 0
+    case _ if !expression.resolved || expression.references.isEmpty || !ValueSizes.mayGrow(expression) => 0
+    case _ => if (ValueSizes.forecast(expression).isDefined) 3 else 1
   }
 }

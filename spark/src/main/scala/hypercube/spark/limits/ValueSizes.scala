@@ -55,12 +55,16 @@ private[spark] object ValueSizes {
     def about(bytes: (Int => Any) => Double) = Some(Forecast(isUpperBound = false)(bytes))
     def atMost(bytes: (Int => Any) => Double) = Some(Forecast(isUpperBound = true)(bytes))
     def rest(argument: Int => Any) = call.children.indices.drop(1).map(size(argument, _))
+    def padded(argument: Int => Any) = argument(2) match {
+      case _: UTF8String | _: Array[Byte] if size(argument, 2) == 0 => count(argument, 1).min(size(argument, 0))
+      case _ => count(argument, 1)
+    }
     call match {
       case _: StringRepeat => about(argument => size(argument, 0) * count(argument, 1))
       case _: ArrayRepeat => about(argument => (WordBytes + size(argument, 0)) * count(argument, 1))
       case _: StringSpace => about(count(_, 0))
-      case _: StringLPad | _: StringRPad | _: BinaryPad => about(count(_, 1))
-      case pad: StaticInvoke if pad.functionName == "lpad" || pad.functionName == "rpad" => about(count(_, 1))
+      case _: StringLPad | _: StringRPad | _: BinaryPad => about(padded)
+      case pad: StaticInvoke if pad.functionName == "lpad" || pad.functionName == "rpad" => about(padded)
       case _: ArrayInsert => about(argument => WordBytes * count(argument, 1).abs)
       case sequence: Sequence => about(argument => WordBytes * length(sequence, argument))
       case _: RandStr => atMost(count(_, 0))
