@@ -4,7 +4,7 @@
 
 **How it showed.** The client waited, and the gateway was idle. No stacks were kept, and some hundreds of repetitions of that test alone did not hang.
 
-**Cause.** A PySpark session that is freed takes the lock of the client's pool of threads, and waits for those threads. If the garbage collector frees another
+**Cause.** This is the likely one, by the code. A PySpark session that is freed takes the lock of the client's pool of threads, and waits for those threads. If the garbage collector frees another
 session in one of them, each waits for the other. The tests had disarmed `__del__`, but on `pyspark.sql.SparkSession`, which is not the class of a Connect session.
 
 **Fix.** The tests of the gateway and of the cluster disarm it on `pyspark.sql.connect.session.SparkSession`.

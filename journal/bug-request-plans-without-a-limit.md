@@ -12,4 +12,4 @@ states that all parsers share. Time counts only against a thread's latest limit,
 
 **Test.** `test_stuck_requests.py`.
 
-**Cost.** Parsing and analysis now count against `planningTimeout`. Such a request is still not among `queries()`, and takes no turn, so one analyst can keep several threads busy until the limit.
+**Cost.** Parsing and analysis now count against `planningTimeout`. Such a request is still not among `queries()`. It took no turn either, which was [partly mended later](bug-planning-takes-no-turn.md).

@@ -2,11 +2,13 @@
 
 import os
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from conftest import Gateway, running
+from known_issue import known_issue
 from pyspark.sql.connect import plan
 from pyspark.sql.connect.dataframe import DataFrame
 from pyspark.sql.connect.functions import col
@@ -49,8 +51,26 @@ def test_planning_is_stopped_before_a_request_has_become_a_query(hasty_gateway):
 
 
 def is_planning(gateway):
+    return b"org.apache.spark.sql.catalyst" in stacks_of(gateway)
+
+
+def stacks_of(gateway):
     jstack = Path(gateway.process.args[0]).with_name("jstack")
-    return b"org.apache.spark.sql.catalyst" in subprocess.check_output([jstack, str(gateway.process.pid)])
+    return subprocess.check_output([jstack, str(gateway.process.pid)])
+
+
+@known_issue("burst-of-planning-crowds-gateway", fails_with="plan at once")
+def test_an_analyst_plans_no_more_requests_at_once_than_they_may_run(gateway, add_user):
+    """A burst that is large enough to defeat the limits would cripple the tests' machine, so this shows only what lets it in."""
+    hasty, most = gateway.connect(add_user("hasty", ", queries => 1")), 0
+    with ThreadPoolExecutor() as threads:
+        answers = [threads.submit(hasty.sql, f"VALUES ({ENDLESS})") for _ in range(2)]
+        deadline = time.monotonic() + 30
+        while most < 2 and time.monotonic() < deadline:
+            most = max(most, sum(b"RLike" in stack for stack in stacks_of(gateway).split(b"\n\n")))
+        while not all(answer.done() for answer in answers):
+            hasty.interruptAll()
+    assert most == 1, f"{most} requests plan at once"
 
 
 def test_a_gateway_that_has_lost_its_store_answers_every_request(hasty_gateway):

@@ -7,11 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import hypercube.spark.fuzz.Snapshots;
 import hypercube.spark.scope.PlanningLimit;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -42,6 +45,35 @@ class EndlessPlanningTest {
         assertInstanceOf(
                 ThreadDeath.class,
                 assertThrows(ExecutionException.class, planning::get).getCause());
+    }
+
+    @Test
+    void anOwnerKeepsNoMoreThreadsPlanningThanItHasTurns() throws Exception {
+        var isOver = new AtomicBoolean();
+        var refused = new LinkedBlockingQueue<String>();
+        var threads = new ArrayList<Thread>();
+        for (String owner : List.of("ann", "bob", "ann", "ann", "bob")) {
+            var query = LocalSpark.session().sql("SELECT " + TEXT + MATCHES);
+            var turns = new PlanningLimit.Turns(owner, 2, Duration.ofMillis(50), () -> refused.add(owner));
+            threads.add(new Thread(() -> {
+                try (var limit = PlanningLimit.watch(Duration.ofDays(1), isOver::get, () -> {})
+                        .takingTurns(turns)) {
+                    query.queryExecution().optimizedPlan();
+                }
+            }));
+        }
+        try {
+            threads.forEach(Thread::start);
+            Eventually.holds(
+                    "one thread is stopped",
+                    () -> threads.stream().filter(Thread::isAlive).count() <= 4);
+        } finally {
+            isOver.set(true);
+        }
+        for (Thread thread : threads) {
+            thread.join();
+        }
+        assertEquals(List.of("ann"), List.copyOf(refused));
     }
 
     /** Covering queries are chosen by what every query's filters leave of a sample. */

@@ -84,6 +84,10 @@ public final class ConnectExecution {
         return holder.operationId();
     }
 
+    public String user() {
+        return holder.request().getUserContext().getUserId();
+    }
+
     /** Empty for a DataFrame. */
     public String sql() {
         return holder.request().getPlan().getRoot().getSql().getQuery();

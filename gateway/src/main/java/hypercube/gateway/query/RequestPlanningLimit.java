@@ -1,9 +1,12 @@
 package hypercube.gateway.query;
 
 import hypercube.gateway.GatewaySetting;
+import hypercube.gateway.access.User;
 import hypercube.gateway.internals.ConnectExecution;
 import hypercube.spark.scope.PlanningLimit;
 import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.spark.SparkContext;
@@ -17,6 +20,9 @@ import org.apache.spark.sql.catalyst.rules.Rule;
  * <p>Connect has no hook around an execution, so its limit begins with the parser or with this rule of the analyser.
  */
 public final class RequestPlanningLimit extends Rule<LogicalPlan> {
+    /** Of processor time. A user may have as many requests beyond it as running queries. */
+    private static final Duration LONG_PLANNING = Duration.ofSeconds(10);
+
     private static final ThreadLocal<PlanningLimit> OF_EXECUTION = new ThreadLocal<>();
 
     private final SparkContext spark;
@@ -28,16 +34,28 @@ public final class RequestPlanningLimit extends Rule<LogicalPlan> {
     /** Does nothing unless this is an execution's thread. The limit ends with the thread. */
     public static void watchExecution(SparkContext spark) {
         if (OF_EXECUTION.get() == null && ConnectExecution.ownsThisThread()) {
-            OF_EXECUTION.set(watch(() -> false, ConnectExecution.ofThisThread(spark)::fail));
+            var execution = ConnectExecution.ofThisThread(spark);
+            OF_EXECUTION.set(watch(execution.user(), () -> false, execution::fail));
         }
     }
 
     /** @param answer tells the client why the request is about to be stopped */
-    public static PlanningLimit watch(BooleanSupplier isGivenUp, Consumer<CodedException> answer) {
+    public static PlanningLimit watch(String user, BooleanSupplier isGivenUp, Consumer<CodedException> answer) {
+        int turns = ServerContext.current()
+                .users()
+                .flatMap(users -> users.named(user))
+                .map(User::queries)
+                .orElse(Integer.MAX_VALUE);
+        Runnable refuse = () -> answer.accept(new CodedException(
+                ErrorCode.LIMIT_REACHED,
+                "%s already has %d requests that take long to plan. Try again when some have ended."
+                        .formatted(user, turns)));
         return PlanningLimit.watch(
-                GatewaySetting.PLANNING_TIMEOUT.duration(ServerContext.current().conf()),
-                isGivenUp,
-                () -> answer.accept(QueryLifecycle.plannedTooLong().exception()));
+                        GatewaySetting.PLANNING_TIMEOUT.duration(
+                                ServerContext.current().conf()),
+                        isGivenUp,
+                        () -> answer.accept(QueryLifecycle.plannedTooLong().exception()))
+                .takingTurns(new PlanningLimit.Turns(user, turns, LONG_PLANNING, refuse));
     }
 
     @Override

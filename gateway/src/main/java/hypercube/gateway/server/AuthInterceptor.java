@@ -78,10 +78,11 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
             public void onHalfClose() {
                 if (!refused && passes(call, headers, user -> openSessionOf(accepted, user))) {
                     boolean onlyAnalyses = accepted instanceof AnalyzePlanRequest;
+                    String caller = accepted == null ? "" : sessionOf(accepted).user();
                     Runnable handler = super::onHalfClose;
                     try (var scope = VersionScope.open(spark);
                             var limit = RequestPlanningLimit.watch(
-                                    Context.current()::isCancelled, why -> refuse(call, why))) {
+                                    caller, Context.current()::isCancelled, why -> refuse(call, why))) {
                         RequestToken.during(
                                 tokenIn(headers),
                                 () -> PlainQueryInterceptor.during(

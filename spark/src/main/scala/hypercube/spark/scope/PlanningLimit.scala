@@ -30,6 +30,14 @@ final class PlanningLimit private (limit: Duration, isGivenUp: BooleanSupplier, 
   private var spentNanos = 0L
   private var wasGivenUp = false
   @volatile private var isExceeded = false
+  @volatile private var turns = Option.empty[Turns]
+  private var hasTurn = false
+
+  /** From now on the limit is lower unless the thread gets one of these turns. */
+  def takingTurns(among: Turns): PlanningLimit = {
+    turns = Some(among)
+    this
+  }
 
   override def close(): Unit = {
     synchronized(watched.remove(this))
@@ -45,6 +53,7 @@ final class PlanningLimit private (limit: Duration, isGivenUp: BooleanSupplier, 
     if (watched.contains(this) && seenNanos - before > BusyNanos && mayBeStopped(thread)) {
       if (!watched.stream.anyMatch(other => other.thread == thread && other.number > number))
         spentNanos += seenNanos - before
+      for (among <- turns if !isExceeded && !hasTurn && spentNanos > among.neededAfter.toNanos) takeTurn(among)
       if (!isExceeded && spentNanos > limit.toNanos) {
         isExceeded = true
         onExceeded.run()
@@ -54,9 +63,21 @@ final class PlanningLimit private (limit: Duration, isGivenUp: BooleanSupplier, 
       wasGivenUp = thread.isInterrupted || isGivenUp.getAsBoolean
     }
   }
+
+  private def takeTurn(among: Turns): Unit = {
+    val taken = watched.stream.filter(other => other.hasTurn && other.turns.exists(_.owner == among.owner)).count
+    hasTurn = taken < among.count
+    if (!hasTurn) {
+      isExceeded = true
+      among.onRefused.run()
+    }
+  }
 }
 
 object PlanningLimit {
+
+  /** Only so many of an owner's threads may plan for long. Another is stopped, since it cannot be made to wait. */
+  final case class Turns(owner: String, count: Int, neededAfter: Duration, onRefused: Runnable)
 
   /** For work on one query of a batch that all the others wait for, and that the query can do without. */
   val ForABatch: Duration = Duration.ofSeconds(4)
