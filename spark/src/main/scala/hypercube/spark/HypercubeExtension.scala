@@ -20,6 +20,7 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
       _ => ()
     }
     extensions.injectPlanNormalizationRule(session => new ShareChoicesOverJoin(session.asInstanceOf[SparkSession]))
+    extensions.injectPlanNormalizationRule(_ => KeepColumnsOfRandomSplit)
     extensions.injectOptimizerRule(_ => LiftSharedChoices)
     extensions.injectOptimizerRule(_ => MarkCopiedSubplans)
     extensions.injectPreCBORule(session => new RebuildLostCaches(session.asInstanceOf[SparkSession]))

@@ -210,6 +210,18 @@ class ActionsTest {
         assertTrue(EXPECTED.subList(0, 1000).equals(found.toList()));
     }
 
+    @Test
+    void randomSplitsGiveEveryRowOnceIfOneOfThemDropsAMap() {
+        var splits = spark.sql("""
+                        SELECT a.id % 3 AS k, map('x', hash(a.id, b.id)) AS other, map('id', a.id) AS m
+                        FROM range(1000) a JOIN range(1000) b ON a.id = b.id JOIN range(1000) c ON b.id = c.id""").randomSplit(new double[] {1, 1}, 7);
+        var found = Stream.of(splits[0].select("m"), splits[1].select("m", "other"))
+                .flatMap(part -> part.collectAsList().stream())
+                .map(row -> row.<String, Long>getJavaMap(0).get("id"))
+                .sorted();
+        assertTrue(EXPECTED.subList(0, 1000).equals(found.toList()));
+    }
+
     /** A gateway gives each request a scope, and the cache outlives the first. */
     @Test
     void aCacheThatOneScopeHasBegunToFillCanBeFinishedInTheNext() throws InterruptedException {
