@@ -29,10 +29,15 @@ public final class DriverSettings {
             Map.entry("spark.io.compression.codec", CheckedLz4Codec.class.getName()),
             Map.entry("spark.rdd.compress", "true"),
             Map.entry("spark.shuffle.manager", CheckedShuffles.class.getName()),
-            // Spark's other writer takes a lost file for an empty partition. It would save sorting by partition, so
-            // raise
-            // this only when Spark checks those files. See journal/bug-damaged-scratch-files.md.
+            // Spark's other writer takes a lost file for an empty partition. It would save sorting by partition,
+            // so raise this only when Spark checks those files. See journal/bug-damaged-scratch-files.md.
             Map.entry("spark.shuffle.sort.bypassMergeThreshold", "0"),
+            // On, it saves compressing a writer's spills again, but copies one that is cut short without end. Turn
+            // it on only when Spark checks their lengths. See journal/bug-damaged-shuffle-index.md.
+            Map.entry("spark.shuffle.unsafe.fastMergeEnabled", "false"),
+            // On, it saves fetches between two executors of one machine, which our clusters do not have. Keep it
+            // off while only a shuffle's writer can check its index, as the same entry tells.
+            Map.entry("spark.shuffle.readHostLocalDisk", "false"),
             Map.entry("spark.hadoop.fs.hdfs.impl", VerifiedHdfs.class.getName()),
             // On, it saves a shuffle after some unions, a gain that we have not measured. But Spark can lose rows
             // when it relies on the partitioning of a union whose exchanges it reuses. Turn it on only with a Spark

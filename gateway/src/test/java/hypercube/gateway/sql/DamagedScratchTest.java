@@ -3,6 +3,7 @@ package hypercube.gateway.sql;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.internals.BlockServer;
@@ -12,6 +13,7 @@ import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,26 +21,38 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.SparkException;
+import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.function.MapFunction;
+import org.apache.spark.shuffle.sort.SortShuffleManager;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
+import org.apache.spark.sql.hypercube.DamagedBytesException;
+import org.apache.spark.sql.hypercube.StoredMapInputRdd;
+import org.apache.spark.storage.RDDBlockId;
 import org.apache.spark.storage.StorageLevel;
 import org.apache.spark.storage.TempLocalBlockId;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Under a gateway's settings, what Spark has in damaged scratch files is computed again. */
 @Tag("slow")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class DamagedScratchTest {
     private static final long ROWS = 20_000;
     private static final long SUM = ROWS * (ROWS - 1) / 2;
+    private static final String SPILL_ROWS = "spark.shuffle.spill.numElementsForceSpillThreshold";
 
     private static SparkSession session;
 
@@ -65,6 +79,7 @@ class DamagedScratchTest {
     @BeforeAll
     static void start(@TempDir Path home) {
         System.setProperty("spark.master", "local[2, 2]");
+        System.setProperty(SPILL_ROWS, Long.toString(ROWS + 1));
         session = SessionFactory.embedded(home);
     }
 
@@ -72,6 +87,7 @@ class DamagedScratchTest {
     static void stop() {
         session.stop();
         System.clearProperty("spark.master");
+        System.clearProperty(SPILL_ROWS);
     }
 
     @ParameterizedTest
@@ -102,6 +118,60 @@ class DamagedScratchTest {
             data.setLength(endOfFirst);
         }
         assertEquals(SUM, sum(rows));
+    }
+
+    @Test
+    void anIndexThatEndsABlockAPartitionEarly() throws IOException {
+        var rows = shuffled();
+        Path index = newest("shuffle_.*\\.index").toPath();
+        var offsets = ByteBuffer.wrap(Files.readAllBytes(index));
+        int last = offsets.capacity() - Long.BYTES;
+        Files.write(
+                index, offsets.putLong(last, offsets.getLong(last - Long.BYTES)).array());
+        assertEquals(SUM, sum(rows));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aSpillOfAShufflesWriter(Damage damage) {
+        long rows = 2 * ROWS;
+        MapFunction<Long, Long> damaging = id -> {
+            if (id == rows - 1 && TaskContext.get().attemptNumber() == 0) {
+                damage.strike(filesNamed("temp_shuffle_.*").get(0));
+            }
+            return id;
+        };
+        assertEquals(
+                rows * (rows - 1) / 2,
+                sum(session.range(0, rows, 1, 1)
+                        .map(damaging, Encoders.LONG())
+                        .repartition(4, functions.col("value"))
+                        .toJavaRDD()));
+    }
+
+    /**
+     * The block is sound, so the plugin leaves it, as it would one on another executor. It comes first, since a local Spark
+     * no longer knows where its blocks are once a fetch has failed.
+     */
+    @Test
+    @Order(1)
+    @Timeout(180)
+    void aShufflesStoredInputIsDroppedByATaskThatDidNotHaveItAndMetDamage() throws InterruptedException {
+        var stored =
+                new StoredMapInputRdd(session.range(0, 1, 1, 1).queryExecution().toRdd(), 1);
+        assertThrows(
+                SparkException.class,
+                () -> stored.toJavaRDD().foreach(row -> {
+                    throw new DamagedBytesException(new IOException("The copy is damaged."));
+                }));
+        while (SparkEnv.get()
+                .blockManager()
+                .getStatus(new RDDBlockId(stored.id(), 0))
+                .isDefined()) {
+            Thread.sleep(10);
+        }
+        Reference.reachabilityFence(stored);
     }
 
     @Test
@@ -143,6 +213,8 @@ class DamagedScratchTest {
     }
 
     private static JavaRDD<Long> shuffled() {
+        // A query's reducers fetch neighbouring partitions as one block. Those of an RDD must be told to.
+        session.sparkContext().setLocalProperty(SortShuffleManager.FETCH_SHUFFLE_BLOCKS_IN_BATCH_ENABLED_KEY(), "true");
         var rows = session.range(0, ROWS, 1, 1).hint("rebalance", "id").toJavaRDD();
         assertEquals(SUM, sum(rows));
         return rows;
