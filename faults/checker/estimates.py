@@ -73,6 +73,11 @@ def has_join(name):
     return name != "contents" and workload.outline(name).blocks > 0
 
 
+def joins_only_tables(name):
+    """Its estimate must be exact, and may not be a bound."""
+    return name in (*workload.QUERIES, *workload.SELECTIVE, "union") and not workload.outline(name).left_to_spark
+
+
 def reported_joins(history):
     """Each complete query that has a join, with its report."""
     for query in history.of("query"):
@@ -126,7 +131,7 @@ def shuffled_rows_stay_within_the_estimate(case):
 def the_estimate_comes_first(case):
     for query in case.history.of("query"):
         seen = query.reply.get("seen", [])
-        if query.sent["name"] != "contents" and any(phase in MOVING and not told for phase, told in seen):
+        if query.sent["name"] != "contents" and any(phase in MOVING and not (told and told["blocks"]) for phase, told in seen):
             yield f"{query} moved rows before it had an estimate: {seen}"
         if query.sent["name"] != "contents" and any(attempt.moved_unannounced for attempt in printouts(query)):
             yield f"{query} moved rows before it printed an estimate: {query.reply['notes'][:500]!r}"
@@ -160,6 +165,7 @@ def the_estimate_that_is_told_is_the_one_that_binds(case):
             for told in (told for _, told in query.reply.get("seen", []) if told):
                 so_far = collections.Counter(told["blocks"])
                 holds = so_far <= blocks if report["is_bound"] else so_far == blocks
+                holds &= told.get("after_joins", 0) == report.get("most_rows_after_joins", 0)
                 if not holds or not told["whole"] or told["rows"] != report["estimated_rows"]:
                     yield f"{query} announced {told}, {reported}"
 
@@ -184,6 +190,8 @@ def each_block_is_one_counted_round(case):
         beyond = report["estimated_rows"] - sum(estimates)
         if report["left_out"] or beyond < 0 or beyond and not report["is_bound"]:
             yield f"{answer.label} estimated {report['estimated_rows']} for {estimates}, without {report['left_out']}"
+        if report["is_bound"] and joins_only_tables(answer.name):
+            yield f"{answer.label} gave a bound of {report['estimated_rows']}, where {estimates} were known"
         if len(shuffled) != len(estimates) or not all(shuffled) or sum(shuffled) != report["shuffled_rows"]:
             yield f"{answer.label} counted {report['shuffled_rows']} rows, and {shuffled} for the blocks {estimates}"
 
