@@ -10,56 +10,84 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Two queries of one analyst could hold both layouts, so that the night ran unreduced](bug-analyst-holds-both-layouts.md)
 - [An analyst's long tasks could keep a night from running at all](bug-analyst-starves-night.md)
 - [The audit log missed parts of what was run, and queries that crashed a gateway during analysis](bug-audit-log-omissions.md)
+- [A backup that Hadoop's tools had made could not be opened](bug-backup-by-hadoops-tools.md)
 - [Two equal queries with `BETWEEN` both ran in a night](bug-between-has-no-equal.md)
+- [A query failed because executors came to its gateway](bug-bound-for-a-part-of-the-cluster.md)
+- [The bounds on computed values refused or broke queries that Spark answers](bug-bounds-refuse-ordinary-queries.md)
 - [A wildcard character in a path multiplied a load's Parquet rows](bug-bracket-in-path-multiplies-rows.md)
 - [A join in place never ended after executors had arrived](bug-broadcast-tasks-decline-for-ever.md)
 - [A broken fetch from a small mapper was paid from a budget that had no reserve for it](bug-broken-fetch.md)
 - [A query that nobody had cancelled ended with "The query was cancelled."](bug-busy-executor-cancels-night.md)
+- [One session's cache gave others the rows of a removed result](bug-cache-outlives-result.md)
+- [A cached table made new queries fail after a load](bug-cached-table-keeps-old-columns.md)
 - [A cancelled query that had been reduced kept its cores](bug-cancel-reduced.md)
 - [`CancellationTest.whenAnotherStageOfTheQueryFails` timed out now and then](bug-cancellation-test-timed-out.md)
 - [The shell called a saved load cancelled](bug-cancelled-load-is-published.md)
 - [A cancelled task kept its core](bug-cancelled-task-keeps-its-core.md)
+- [A night's check ran a job that nothing could stop](bug-check-runs-a-job.md)
 - [A query with to_date('yesterday') got a copy of another's result](bug-clock-query-is-copied.md)
 - [A cold start could form a majority without the most advanced disk](bug-cold-start-leaves-out-the-best-disk.md)
 - [A column between two joins was computed before the subquery that guards it](bug-computed-before-its-guard.md)
 - [One large constant crashed a gateway](bug-constant-crashes-gateway.md)
+- [A constant was taken for the key of a grouping](bug-constant-taken-for-a-key.md)
+- [A constant that came through an equality escaped the bounds](bug-constant-through-an-equality.md)
+- [Two kinds of constant escaped the bounds, and crashed a gateway](bug-constants-escape-the-bounds.md)
 - [One flipped bit in a layout's file changed the answer](bug-corrupt-layout-file.md)
+- [The counts for a bound could outlast the query by hours](bug-counting-never-ends.md)
 - [A gateway that was cut off from the cluster kept its clients waiting, and said that it was ready](bug-cut-off-gateway.md)
 - [A damaged bzip2 file was loaded in part](bug-damaged-bz2-loads-in-part.md)
 - [One flipped bit in a Parquet footer of the embedded store invented rows](bug-damaged-footer-invents-rows.md)
 - [Two kinds of damaged Parquet file were loaded](bug-damaged-parquet-is-loaded.md)
+- [Damage to Spark's own scratch files gave wrong answers](bug-damaged-scratch-files.md)
+- [A damaged index of a shuffle lost rows, and a short spill stopped a query for good](bug-damaged-shuffle-index.md)
 - [A field's name, a field's comment or a variant could become an operator's SQL](bug-data-became-sql.md)
 - [A filter on a date from 5 to 14 October 1582 skipped its rows](bug-date-filter-in-october-1582.md)
 - [A DISTINCT over more than 2^63 tuples failed with an overflow](bug-distinct-over-too-many-tuples.md)
+- [A pad with an empty filler was refused as too large](bug-empty-pad-refused.md)
 - [Text in a query or in its data decided an error's code, and halted a night](bug-error-text-halts-night.md)
+- [Some errors in a group that a join drops were not left to Spark](bug-errors-without-a-class.md)
 - [A query moved its rows although no client had taken its estimate](bug-estimate-told-to-nobody.md)
+- [A join over EXCEPT ALL was told a bound of 10^15](bug-except-all-has-no-bound.md)
 - [EXPLAIN carried out the statement that it was to explain](bug-explain-carries-out-statement.md)
 - [After a failover, a result held the files of two runs](bug-failover-mixes-two-runs.md)
 - [A join that was left to Spark after an error failed if its condition read a shared choice](bug-fallback-misses-a-shared-choice.md)
+- [A join that was left to Spark after an error met that error again in a night](bug-fallback-was-reduced.md)
 - [Two files of a night were taken for one query](bug-file-names-collide.md)
 - [Files of a folder were left out of a load in silence, or loaded many times](bug-files-left-out-of-a-folder.md)
 - [A filter failed over a table with wide decimals](bug-filter-fails-over-decimal-arrays.md)
 - [Under a covering query, a scan reported too few filtered rows](bug-filtered-rows-under-a-cover.md)
 - [A join read rows that had been deleted from a Delta table](bug-filters-of-a-scan-are-skipped.md)
 - [The command line gave up without asking a second time](bug-finder-gives-up-after-one-try.md)
+- [A query's first estimate covered only some of its joins](bug-first-estimate.md)
 - [A result that could not be written to standard output gave exit code 0](bug-full-stdout-exits-0.md)
+- [A night computed a column for groups that an outer join drops](bug-groups-of-survivors-computed-early.md)
 - [One long query with emoji made a gateway refuse every query until it was restarted](bug-half-a-character-stops-a-gateway.md)
 - [A join that only had to wait was refused with `DISK_FULL`](bug-half-written-tiles-count-twice.md)
 - [The size of a cell's hash table overflowed at 2^29 keys](bug-hash-table-overflow.md)
 - [On a secure cluster, anyone who reached HDFS could read every table, make an operator and delete loads](bug-hdfs-believes-strangers.md)
 - [A load of `{a,_b}.csv` left `_b.csv` out](bug-hidden-name-in-braces.md)
+- [A load of `[_a]*` or `{a,\_b}` left `_b` out](bug-hidden-name-in-brackets.md)
 - [A few unfinished requests silenced a supervisor, and so made its machine look lost](bug-idle-connections-silence-a-supervisor.md)
+- [A join listed no input files](bug-join-lists-no-input-files.md)
 - [A program could not read a join's RDD twice](bug-join-read-twice.md)
 - [A large join waited for ever for its own query's EXISTS or LIMIT](bug-join-waits-for-own-limit.md)
+- [A worker that lost a kept cell's file failed the query](bug-kept-cell-unreadable.md)
 - [A join whose key read two earlier tables became a Cartesian product](bug-key-from-two-tables.md)
 - [With Kryo, every query failed](bug-kryo-fails-every-query.md)
+- [A healthy gateway was killed a minute after a cut had healed](bug-late-disconnection-kills-successor.md)
+- [A lost layout was built again for a query that had been told nothing of it](bug-layout-outside-estimate.md)
+- [Changing a limit at one gateway brought back a token that was revoked at another](bug-limit-revives-a-token.md)
+- [After a backup was restored, a load was acknowledged and saved nothing](bug-load-after-a-restore.md)
 - [A saved load ended with exit code 1 if its reply was damaged](bug-load-saved-but-exit-1.md)
+- [The check of local rows refused honest slices, and passed offsets that run backwards](bug-local-rows-misjudged.md)
 - [An analyst's local rows could read or crash a gateway's memory](bug-local-rows-read-memory.md)
 - [A status request of more than 4 KiB got no answer](bug-long-status-request-dropped.md)
+- [Two ways in which an input raised an error on a row that an earlier join drops](bug-lookup-raises-on-a-dropped-row.md)
 - [One executor took more rows than the retry budget could replace](bug-loss-after-a-long-wait.md)
 - [The loss of every copy of stored rows had no error code](bug-lost-copies-have-no-code.md)
 - [A lost data file gave FAILED and not CORRUPT_STORE](bug-lost-data-file-has-no-code.md)
 - [A machine that was lost twice could exhaust the retry budget](bug-machine-lost-twice.md)
+- [An error in measuring a small input stopped a good query](bug-measuring-stops-the-query.md)
 - [Three things grew with the data outside any budget](bug-memory-that-nobody-reserved.md)
 - [A correlated LIMIT counted the rows of several outer rows together](bug-nested-correlated-limits.md)
 - [A new master could kill the executor of a healthy worker](bug-new-master-kills-executors.md)
@@ -80,6 +108,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A join lost rows if one column was two of its keys, under two names](bug-one-column-two-keys.md)
 - [Rows that cannot be computed again kept one copy beside a living peer](bug-one-copy-beside-a-living-peer.md)
 - [One full disk could drive every executor away](bug-one-full-disk-drives-executors-away.md)
+- [The loss of the mapper of one large split exhausted the retry budget](bug-one-large-split.md)
 - [One lost executor failed a join that reads other joins](bug-one-loss-under-nested-joins.md)
 - [One old disk could stop the cluster for good](bug-one-old-disk-stops-the-cluster.md)
 - [One query killed every executor in turn](bug-one-query-kills-every-executor.md)
@@ -87,16 +116,29 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [With --pairwise, Spark's own wrong answers were published as complete](bug-pairwise-has-sparks-wrong-answers.md)
 - [Parquet files in `column=value` folders were left out or given other values](bug-parquet-partition-folders.md)
 - [Columns of Parquet files were lost or altered in a load](bug-parquet-values-altered.md)
+- [A negative parameter started a comment, and a timestamp moved by an hour](bug-pasted-parameter-changed-meaning.md)
+- [A query on standard input was altered if it was not UTF-8](bug-piped-query-is-altered.md)
 - [The audit log gave a plain query's error in the data as FAILED](bug-plain-error-audited-as-failed.md)
+- [One analyst could keep many of a gateway's threads planning](bug-planning-takes-no-turn.md)
 - [Five or more positional parameters got each other's values](bug-positional-parameters-mixed-up.md)
 - [Printing altered results](bug-printed-rows-altered.md)
 - [A command could wait for ever after its query had ended](bug-progress-watcher-waits-for-ever.md)
+- [The guard against a deadlock of the Python tests had no effect](bug-python-tests-deadlock.md)
 - [`""` became NULL in a numeric CSV column, and a very large upload ran out of blocks](bug-quoted-empty-field-and-long-uploads.md)
 - [A lost executor lost and repeated rows that were shuffled by a random value](bug-random-shuffle-loses-rows.md)
+- [`randomSplit` of a join lost and repeated rows that differed only in a map](bug-random-split-of-maps.md)
+- [`randomSplit` of a join lost and repeated rows if one split dropped a map](bug-random-split-of-pruned-maps.md)
 - [A join's RDD lost and repeated rows when it was repartitioned and an executor died](bug-rdd-repartition-after-a-loss.md)
+- [Two readers of a join's RDD lost its rows, or waited for each other](bug-readers-wait-for-each-other.md)
+- [A value that was refused as too large became a null](bug-refusal-became-null.md)
+- [A repeated column took the name of another](bug-renamed-column-takes-a-name.md)
 - [A replaced token still worked on a call that had been opened before](bug-replaced-token-still-works.md)
 - [A client that had all its rows was told that its query still ran](bug-report-says-running.md)
+- [A stock client's request hung at a gateway that was cut off from the cluster](bug-request-hangs-at-cut-off-gateway.md)
+- [A request could spin for ever before it had become a query](bug-request-plans-without-a-limit.md)
 - [A reduced query ran a second time behind its estimate](bug-rerun-outgrows-estimate.md)
+- [A result was deleted as another's drafts](bug-result-deleted-as-drafts.md)
+- [The folders above a result were not synced](bug-result-folders-not-synced.md)
 - [A resumed night published one result inside another](bug-results-nest.md)
 - [A resumed night kept the results of another store, time zone or setting](bug-resumed-night-keeps-foreign-results.md)
 - [An analyst could run shell commands on the executors through an argument of `rings`](bug-rings-window-runs-commands.md)
@@ -106,28 +148,40 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A secure node's scratch folder was open to the machine's other users](bug-scratch-open-to-other-users.md)
 - [A job over a query's RDD ran the join without the session's settings](bug-settings-lost-under-an-rdd.md)
 - [Computing a choice over a join once made good queries fail, or left them to Spark](bug-shared-choices-break-good-queries.md)
+- [A self-join of text files lost rows](bug-shared-text-scan-drops-rows.md)
 - [After a failover the shell restored a view's earlier path](bug-shell-failover-restores-old-view.md)
+- [The shell lost its session at its second failover](bug-shell-lost-at-second-failover.md)
+- [After a failover the shell read another gateway's view](bug-shell-reads-older-global-view.md)
 - [The shell skipped statements with exit code 0, and ran some that were commented out](bug-shell-splits-scripts-wrongly.md)
 - [A query's shuffle files stayed on an executor that had been suspected](bug-shuffle-files-outlive-their-query.md)
 - [A full join had a single cell fetch its input twice](bug-single-cell-fetches-twice.md)
 - [The sketches of many splits passed Spark's limit on results](bug-sketches-pass-the-result-limit.md)
+- [A task that failed beside a second reader of a join lost its rows](bug-slices-left-behind-a-second-reader.md)
 - [One query whose planning never ended held up a whole night](bug-slow-check-holds-up-night.md)
+- [Small replacements over local rows were refused as too large](bug-small-replacements-refused.md)
+- [A sort after the last join was in no estimate](bug-sort-outside-estimate.md)
 - [A stage computed every group for a reader that wanted one](bug-stage-ignores-its-readers-filter.md)
 - [The input that was said to stay was gathered into one task](bug-staying-input-moves.md)
 - [A store or a cluster's folder with `..` after a link lay elsewhere](bug-store-after-a-link.md)
+- [Nested `LATERAL` subqueries with a `LIMIT` failed to plan](bug-stored-copy-has-a-column-twice.md)
 - [A part that was stored once raised errors on rows that its readers dropped](bug-stored-rows-raise-unwanted-error.md)
 - [Spark's pools of threads deadlocked a driver](bug-thread-pools-deadlock.md)
 - [A condition with a subnormal factor filtered rows that it passes](bug-tiny-factor-becomes-a-range.md)
 - [A request went on if its token was replaced before its query began](bug-token-replaced-during-analysis.md)
+- [`network_bytes` left out copies, filters and repeated fetches](bug-traffic-not-counted.md)
+- [A transposed view mixed two versions](bug-transposed-view-mixes-versions.md)
 - [A path with `..` after a link loaded another file](bug-two-dots-after-a-link.md)
 - [Over 2 GiB of strings in a cell overflowed an int](bug-two-gigabytes-of-strings-in-a-cell.md)
 - [Two views of one folder, listed at different times, were joined as one source](bug-two-listings-of-one-folder.md)
 - [Two nights that began together at one URL read two versions](bug-two-nights-share-one-folder.md)
 - [After a failover, a shell's unpin() left the version held](bug-unpin-after-a-failover.md)
 - [A hub that the sample missed exhausted the heap](bug-unsampled-hub.md)
+- [During a rolling upgrade a gateway ran with executors of another build](bug-upgrade-mixes-builds.md)
 - [A load that uploads chose other files than one that reads in place](bug-upload-chooses-other-files.md)
 - [An upload was swept away half-way, and the rest of it was acknowledged](bug-upload-swept-half-way.md)
+- [A VARIANT variable changed its type in a failover](bug-variant-variable-changes-type.md)
 - [A pinned session read the latest version through a temporary view or a SQL function](bug-view-ignores-the-pin.md)
+- [A cluster was called whole while a retired machine had the only copies](bug-whole-while-copies-are-gone.md)
 - [A table of long texts was broadcast](bug-wide-rows-are-copied.md)
 - [Survivors that could never be fetched were computed again without end](bug-wide-survivors-loop.md)
 - [A single cell was sized by the average row](bug-wide-survivors.md)
@@ -140,6 +194,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [What a reduced query promises before its first pass](ceilings.md)
 - [The check of the first fixes after the audit](check-of-the-first-fixes.md)
 - [The check of the second fixes after the audit](check-of-the-second-fixes.md)
+- [The check of the third fixes after the audit](check-of-the-third-fixes.md)
 - [Keys that collide](colliding-keys.md)
 - [Computed inputs as temporary tables](computed-tables.md)
 - [Other people's tests](conformance.md)
@@ -176,6 +231,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The night runner: a thin client that trusts only published folders](night-runner.md)
 - [What a night's queries share](night-sharing.md)
 - [Cliffs in the local join](no-cliffs.md)
+- [One estimate for the whole query](one-ledger.md)
 - [What one lost machine may cost](one-lost-machine.md)
 - [One version for a request, and for a session that moves](one-version-per-request.md)
 - [Ordering the passes](ordering-the-passes.md)
