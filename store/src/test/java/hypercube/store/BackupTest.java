@@ -58,6 +58,16 @@ class BackupTest {
     }
 
     @Test
+    void aPinOnAVersionThatTheRestoreUndidStopsNoExpiry() throws IOException {
+        it.store().keep(2, "night", Duration.ofHours(1));
+        FileUtils.copyDirectory(new File(store, "leases"), new File(backup, "leases"));
+        restore();
+        assertEquals(
+                List.of(),
+                it.store().expire(new RetentionPolicy(1, Duration.ZERO)).expired());
+    }
+
+    @Test
     void aCopyByHadoopsToolsIsRead() throws IOException {
         var settings = new Configuration();
         var local = FileSystem.getLocal(settings);

@@ -106,7 +106,11 @@ public final class VersionPins {
         List<LoadVersion> versions = new ArrayList<>();
         for (String subject : leases.subjects()) {
             if (subject.startsWith(READING)) {
-                versions.add(history.manifest(Long.parseLong(subject.substring(READING.length()))));
+                long number = Long.parseLong(subject.substring(READING.length()));
+                // A restored backup may lack the version.
+                if (number <= history.latest()) {
+                    versions.add(history.manifest(number));
+                }
             }
         }
         return versions;
