@@ -31,6 +31,19 @@ class FileInputsTest {
     }
 
     @Test
+    void aBadValueInXmlHidesNoKeyFromAnotherAlias() throws IOException {
+        Path file = Files.writeString(
+                folder.resolve("edges.xml"), "<all><ROW><src>1</src><fee>x</fee><dst>1</dst></ROW></all>");
+        spark.read()
+                .schema("src int, dst int, fee int")
+                .option("rowTag", "ROW")
+                .xml(file.toString())
+                .createOrReplaceTempView("edges");
+        String sql = "SELECT a.src, b.fee FROM edges a JOIN edges b ON a.dst = b.src";
+        Outcome.of(spark, sql).assertAnswer(Outcome.pairwise(spark, sql)).assertOneRound();
+    }
+
+    @Test
     void aJoinListsItsFiles() throws IOException {
         view("one", "PERMISSIVE");
         view("other", "PERMISSIVE");

@@ -7,6 +7,7 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.{CaseInsensitiveMap, DropMalformedMode}
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation, LogicalRelationWithTable}
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, FileTable}
+import org.apache.spark.sql.execution.datasources.xml.XmlFileFormat
 import org.apache.spark.sql.internal.SQLConf
 import org.apache.spark.sql.types.{ArrayType, MapType, StructType, VariantType}
 
@@ -48,7 +49,10 @@ private object JoinInput {
     case base => JoinInput(base, Nil, base.output.map(column => column.exprId -> column).toMap)
   }
 
-  /** A reader of text drops or marks a row for a bad value in any column that it is asked for, so aliases cannot share it. */
+  /**
+   * A reader of text drops or marks a row for a bad value in any column that it is asked for, so aliases cannot share it.
+   * That of XML also leaves out the fields that follow the bad one.
+   */
   private def judgesRowsByColumnsRead(plan: LogicalPlan): Boolean = {
     def judges(options: Map[String, String]) = {
       val named = CaseInsensitiveMap(options)
@@ -56,7 +60,8 @@ private object JoinInput {
       named.get("mode").exists(_.equalsIgnoreCase(DropMalformedMode.name)) || plan.output.exists(_.name == mark)
     }
     plan match {
-      case LogicalRelationWithTable(files: HadoopFsRelation, _) => judges(files.options)
+      case LogicalRelationWithTable(files: HadoopFsRelation, _) =>
+        files.fileFormat.isInstanceOf[XmlFileFormat] || judges(files.options)
       case table: DataSourceV2Relation if table.table.isInstanceOf[FileTable] => judges(table.options.asScala.toMap)
       case _ => false
     }
