@@ -117,6 +117,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Parquet files in `column=value` folders were left out or given other values](bug-parquet-partition-folders.md)
 - [Columns of Parquet files were lost or altered in a load](bug-parquet-values-altered.md)
 - [A negative parameter started a comment, and a timestamp moved by an hour](bug-pasted-parameter-changed-meaning.md)
+- [After a restore, an old pin made `expire` fail](bug-pin-outlives-a-restore.md)
 - [A query on standard input was altered if it was not UTF-8](bug-piped-query-is-altered.md)
 - [The audit log gave a plain query's error in the data as FAILED](bug-plain-error-audited-as-failed.md)
 - [One analyst could keep many of a gateway's threads planning](bug-planning-takes-no-turn.md)
@@ -165,6 +166,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A store or a cluster's folder with `..` after a link lay elsewhere](bug-store-after-a-link.md)
 - [Nested `LATERAL` subqueries with a `LIMIT` failed to plan](bug-stored-copy-has-a-column-twice.md)
 - [A part that was stored once raised errors on rows that its readers dropped](bug-stored-rows-raise-unwanted-error.md)
+- [Stored rows on disk seemed smaller than they were](bug-stored-rows-sized-when-compressed.md)
 - [Spark's pools of threads deadlocked a driver](bug-thread-pools-deadlock.md)
 - [A condition with a subnormal factor filtered rows that it passes](bug-tiny-factor-becomes-a-range.md)
 - [A request went on if its token was replaced before its query began](bug-token-replaced-during-analysis.md)
@@ -186,6 +188,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Survivors that could never be fetched were computed again without end](bug-wide-survivors-loop.md)
 - [A single cell was sized by the average row](bug-wide-survivors.md)
 - [The store told Spark that wide tables were small](bug-wide-tables-in-sparks-joins.md)
+- [A self-join over XML with one bad value lost rows](bug-xml-self-join.md)
 
 ## Design decisions, measurements and checks
 

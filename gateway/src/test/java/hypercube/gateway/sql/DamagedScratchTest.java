@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.gateway.client.SessionFactory;
 import hypercube.gateway.internals.BlockServer;
@@ -13,6 +14,7 @@ import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.Serializable;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -30,10 +32,12 @@ import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.apache.spark.sql.hypercube.DamagedBytesException;
+import org.apache.spark.sql.hypercube.ReplicatedRdd;
 import org.apache.spark.sql.hypercube.StoredMapInputRdd;
 import org.apache.spark.storage.RDDBlockId;
 import org.apache.spark.storage.StorageLevel;
 import org.apache.spark.storage.TempLocalBlockId;
+import org.apache.spark.util.KnownSizeEstimation;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -45,6 +49,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import scala.Function1;
+import scala.runtime.BoxedUnit;
 
 /** Under a gateway's settings, what Spark has in damaged scratch files is computed again. */
 @Tag("slow")
@@ -172,6 +178,25 @@ class DamagedScratchTest {
             Thread.sleep(10);
         }
         Reference.reachabilityFence(stored);
+    }
+
+    /** Spark broadcasts stored rows if their size is small. */
+    @Test
+    void storedRowsOnDiskAreSizedBeforeCompression() {
+        var batches = session.range(0, 1, 1, 1).toJavaRDD().map(id -> new TooLargeForMemory(new byte[1 << 20]));
+        var stored = ReplicatedRdd.<TooLargeForMemory>of(
+                batches.rdd(),
+                discard -> BoxedUnit.UNIT,
+                (Function1<TooLargeForMemory, Object> & Serializable) batch -> 1,
+                batches.classTag());
+        assertTrue(stored.bytes() > 1 << 20, stored.bytes() + " bytes");
+    }
+
+    private record TooLargeForMemory(byte[] zeros) implements KnownSizeEstimation, Serializable {
+        @Override
+        public long estimatedSize() {
+            return 1L << 40;
+        }
     }
 
     @Test

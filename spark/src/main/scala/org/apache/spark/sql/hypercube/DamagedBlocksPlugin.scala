@@ -27,12 +27,17 @@ final class DamagedBlocksPlugin extends SparkPlugin {
 
   /** A block has a size on disk once it is whole. */
   private def isDamaged(blocks: BlockManager, block: BlockId): Boolean =
-    block.isRDD && blocks.getStatus(block).exists(_.diskSize > 0) && Try {
-      blocks.getLocalBytes(block).foreach { bytes =>
-        try {
-          val rows = blocks.serializerManager.wrapForCompression(block, bytes.toInputStream())
-          Using.resource(rows)(_.transferTo(OutputStream.nullOutputStream))
-        } finally blocks.releaseLockAndDispose(block, bytes)
-      }
-    }.isFailure
+    block.isRDD && blocks.getStatus(block).exists(_.diskSize > 0) &&
+      Try(DamagedBlocksPlugin.uncompressedBytes(blocks, block)).isFailure
+}
+
+private object DamagedBlocksPlugin {
+
+  /** Reads all of a block that is on this executor's disk, and so verifies it. */
+  def uncompressedBytes(blocks: BlockManager, block: BlockId): Long = blocks.getLocalBytes(block).fold(0L) { bytes =>
+    try {
+      val rows = blocks.serializerManager.wrapForCompression(block, bytes.toInputStream())
+      Using.resource(rows)(_.transferTo(OutputStream.nullOutputStream))
+    } finally blocks.releaseLockAndDispose(block, bytes)
+  }
 }

@@ -25,7 +25,7 @@ final class ReplicatedRdd[T: ClassTag] private (owner: SparkContext) extends RDD
 
   def rows: Long = stored.map(_.rows).sum
 
-  /** What one copy takes, in memory or on disk. */
+  /** What one copy takes in memory, or before it is compressed for the disk. */
   def bytes: Long = stored.map(_.bytes).sum
 
   /** How many rows were sent to a second executor. */
@@ -116,7 +116,9 @@ object ReplicatedRdd extends Logging {
     if (!blocks.putIterator(block, batches.tapEach(rows += rowsIn(_)), StorageLevel.MEMORY_AND_DISK)) {
       throw new SparkException(s"$block could not be stored")
     }
-    val bytes = blocks.getStatus(block).fold(0L)(status => status.memSize.max(status.diskSize))
+    val bytes = blocks.getStatus(block).fold(0L) { status =>
+      if (status.diskSize > 0) DamagedBlocksPlugin.uncompressedBytes(blocks, block) else status.memSize
+    }
     val isCopied = twice && copyToPeer(blocks, block, executors)
     val here = blocks.blockManagerId
     Stored(
