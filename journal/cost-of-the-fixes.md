@@ -16,3 +16,5 @@ bench/run night --workload layered --scale 6 --runs 1 --no-pairwise
 So the night takes three times as long. The median query ends after 50 s in place of 38, and the 95th percentile after 141 s in place of 53.
 The 261 million rows are from one run of `c319347` on 24 shared cores, which took 109 s. The likely cause of that first step is that 18 queries
 [make one choice in two places](bug-night-subquery-chooses-twice.md). The fixes were not timed one by one, and the varied night was not timed here.
+
+The fixes after `47db493` have not been timed. Those most likely to cost time are the counts for [the first estimate](one-ledger.md) and the [checks of scratch files](bug-damaged-scratch-files.md).
