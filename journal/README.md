@@ -34,6 +34,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Two kinds of constant escaped the bounds, and crashed a gateway](bug-constants-escape-the-bounds.md)
 - [One flipped bit in a layout's file changed the answer](bug-corrupt-layout-file.md)
 - [The counts for a bound could outlast the query by hours](bug-counting-never-ends.md)
+- [The counts for an estimate made long texts for rows that a join drops](bug-counting-repeats-text.md)
 - [A gateway that was cut off from the cluster kept its clients waiting, and said that it was ready](bug-cut-off-gateway.md)
 - [A damaged bzip2 file was loaded in part](bug-damaged-bz2-loads-in-part.md)
 - [One flipped bit in a Parquet footer of the embedded store invented rows](bug-damaged-footer-invents-rows.md)
@@ -117,6 +118,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Parquet files in `column=value` folders were left out or given other values](bug-parquet-partition-folders.md)
 - [Columns of Parquet files were lost or altered in a load](bug-parquet-values-altered.md)
 - [A negative parameter started a comment, and a timestamp moved by an hour](bug-pasted-parameter-changed-meaning.md)
+- [Stored rows waited for a peer that had gone](bug-peer-that-has-gone.md)
 - [After a restore, an old pin made `expire` fail](bug-pin-outlives-a-restore.md)
 - [A query on standard input was altered if it was not UTF-8](bug-piped-query-is-altered.md)
 - [The audit log gave a plain query's error in the data as FAILED](bug-plain-error-audited-as-failed.md)
@@ -127,6 +129,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The guard against a deadlock of the Python tests had no effect](bug-python-tests-deadlock.md)
 - [`""` became NULL in a numeric CSV column, and a very large upload ran out of blocks](bug-quoted-empty-field-and-long-uploads.md)
 - [A lost executor lost and repeated rows that were shuffled by a random value](bug-random-shuffle-loses-rows.md)
+- [`randomSplit` of a join's groups lost and repeated rows](bug-random-split-of-groups.md)
 - [`randomSplit` of a join lost and repeated rows that differed only in a map](bug-random-split-of-maps.md)
 - [`randomSplit` of a join lost and repeated rows if one split dropped a map](bug-random-split-of-pruned-maps.md)
 - [A join's RDD lost and repeated rows when it was repartitioned and an executor died](bug-rdd-repartition-after-a-loss.md)

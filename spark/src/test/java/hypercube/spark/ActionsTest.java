@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Named.named;
 
 import com.google.common.collect.Lists;
 import hypercube.spark.fixes.SparkFixesExtension;
+import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -220,6 +221,31 @@ class ActionsTest {
                 .map(row -> row.<String, Long>getJavaMap(0).get("id"))
                 .sorted();
         assertTrue(EXPECTED.subList(0, 1000).equals(found.toList()));
+    }
+
+    /** Each split reads the clock anew. */
+    @Test
+    void randomSplitsDoNotGoByAMapOrAnAggregateThatChanges() {
+        assertSplitOnce(
+                "SELECT a.id, map('at', current_timestamp()) FROM range(1000) a JOIN range(1000) b ON a.id = b.id");
+        assertSplitOnce("""
+                SELECT a.id, unix_micros(current_timestamp()) - max(b.id)
+                FROM range(1000) a JOIN range(1000) b ON a.id = b.id GROUP BY a.id""");
+    }
+
+    @Test
+    @KnownIssue(name = "random-split-of-changing-values", failsWith = "lose or repeat rows")
+    void norByAnyOtherColumnThatChanges() {
+        assertSplitOnce(
+                "SELECT a.id, unix_micros(current_timestamp()) - b.id FROM range(1000) a JOIN range(1000) b ON a.id = b.id");
+    }
+
+    private void assertSplitOnce(String sql) {
+        var found = Stream.of(spark.sql(sql).randomSplit(new double[] {1, 1}, 7))
+                .flatMap(part -> part.collectAsList().stream())
+                .map(row -> row.getLong(0))
+                .sorted();
+        assertTrue(EXPECTED.subList(0, 1000).equals(found.toList()), "The splits lose or repeat rows");
     }
 
     /** A gateway gives each request a scope, and the cache outlives the first. */

@@ -262,6 +262,21 @@ class FirstEstimateTest {
         assertTrue(run.rows() < QueryEstimate.capped(Double.POSITIVE_INFINITY), "There is no bound");
     }
 
+    @Test
+    void aRepeatedTextIsNotMadeForRowsThatAJoinDrops() {
+        var made = spark.sparkContext().longAccumulator();
+        UDF1<Long, Integer> spaces = id -> {
+            made.add(1);
+            return 3;
+        };
+        spark.udf().register("spaces", spaces, DataTypes.IntegerType);
+        var sql = """
+            SELECT count(*) FROM (SELECT a.id, explode(split(space(spaces(a.id)), ' ')) FROM t a JOIN range(5) k ON k.id = a.id) e
+            JOIN t b ON b.src = e.id""";
+        FirstEstimate.of(spark, sql, () -> {}).assertKept();
+        assertTrue(made.sum() < 12_000, "It was made for every row");
+    }
+
     /** The limit is reached in the first partition, so Spark never opens the second. */
     @Test
     void aCountThatFailsDoesNotFailTheQuery() {

@@ -12,9 +12,11 @@ import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.hypercube.ReplicatedRdd;
 import org.apache.spark.sql.hypercube.SparkSchedulerState;
+import org.apache.spark.storage.BlockManagerId;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import scala.Option;
 import scala.runtime.BoxedUnit;
 
 @Tag("slow")
@@ -22,7 +24,7 @@ import scala.runtime.BoxedUnit;
 class ReplicatedRddTest {
     private static final List<Integer> ROWS = IntStream.range(0, 64).boxed().toList();
 
-    /** An executor remembers its peers for a while, and executors come and go between gateways. */
+    /** An executor remembers its peers for a while, and executors come and go between gateways. Spark may list one that has gone. */
     @Test
     void rowsGetASecondCopyOnAnExecutorThatHasJustCome() throws Exception {
         try (var spark = LocalSpark.cluster(2, 2, 1024, Map.of("spark.storage.cachedPeersTtl", 600_000))) {
@@ -36,7 +38,11 @@ class ReplicatedRddTest {
                     "one executor is left",
                     () -> scheduler.locations().size() == 1
                             && scheduler.locations().contains("0"));
+            var peers = context.env().blockManager().master();
+            var gone = BlockManagerId.apply("gone", "127.0.0.1", 1, Option.empty());
+            peers.registerBlockManager(gone, new String[0], 0, 0, peers.driverHeartbeatEndPoint(), false);
             store(context);
+            peers.removeExecutor(gone.executorId());
             context.requestExecutors(1);
             Eventually.holds("a second has come", () -> scheduler.locations().size() == 2);
 

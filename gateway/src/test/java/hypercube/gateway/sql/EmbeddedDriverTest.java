@@ -1,10 +1,12 @@
 package hypercube.gateway.sql;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
 import hypercube.gateway.client.SessionFactory;
+import hypercube.testing.KnownIssue;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Map;
@@ -44,6 +46,18 @@ class EmbeddedDriverTest {
         System.setProperty("spark.serializer", KryoSerializer.class.getName());
         start();
         assertDoesNotThrow(() -> SessionFactory.call(session, "CALL show('SELECT count(*) FROM range(9)')", Map.of()));
+    }
+
+    @Test
+    @KnownIssue(name = "cached-view-misses-own-write", failsWith = "after the session's own write")
+    void aCachedViewOfFilesFollowsItsSessionsWrite() {
+        start();
+        String folder = home.resolve("rows").toString();
+        session.range(3).write().parquet(folder);
+        session.read().parquet(folder).cache().createOrReplaceTempView("cached");
+        assertEquals(3, session.table("cached").count());
+        session.range(2).write().mode("append").parquet(folder);
+        assertEquals(5, session.table("cached").count(), "The rows after the session's own write");
     }
 
     private void start() {

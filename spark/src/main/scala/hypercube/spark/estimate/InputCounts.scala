@@ -104,7 +104,10 @@ private object InputCounts {
   }
 
   private def makesAnArrayOfAnyLength(value: Expression): Boolean =
-    value.exists(part => part.isInstanceOf[Sequence] || part.isInstanceOf[ArrayRepeat])
+    value.exists {
+      case _: Sequence | _: ArrayRepeat | _: StringSpace | _: StringRepeat => true
+      case _ => false
+    }
 
   private def lengthOf(sequence: Sequence)(arguments: InternalRow): Long =
     (ValueSizes.length(sequence, at => arguments.get(at, sequence.children(at).dataType)).ceil + 1).toLong

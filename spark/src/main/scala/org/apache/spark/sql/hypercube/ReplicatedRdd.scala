@@ -143,8 +143,9 @@ object ReplicatedRdd extends Logging {
     val giveUp = LongestRetrying.fromNow
     lazy val driver =
       RpcUtils.makeDriverRef(CoarseGrainedSchedulerBackend.ENDPOINT_NAME, blocks.conf, SparkEnv.get.rpcEnv)
-    def hasPeers = blocks.master.getPeers(blocks.blockManagerId).nonEmpty ||
-      (executors - blocks.executorId).exists(other => driver.askSync[Boolean](IsExecutorAlive(other)))
+    // Spark may also go on listing a peer whose executor has gone.
+    def hasPeers = (executors - blocks.executorId ++ blocks.master.getPeers(blocks.blockManagerId).map(_.executorId))
+      .exists(other => driver.askSync[Boolean](IsExecutorAlive(other)))
     @tailrec def attempt(): Boolean =
       if (blocks.replicateBlock(block, Set.empty, maxReplicas = 2, Some(MostFailedPeers))) true
       else if (!hasPeers) false
