@@ -54,7 +54,9 @@ class EmbeddedDriverTest {
         start();
         String folder = home.resolve("rows").toString();
         session.range(3).write().parquet(folder);
-        session.read().parquet(folder).cache().createOrReplaceTempView("cached");
+        // A remote client's DataFrame lists the folder anew for each call.
+        session.read().parquet(folder).cache();
+        session.read().parquet(folder).createOrReplaceTempView("cached");
         assertEquals(3, session.table("cached").count());
         session.range(2).write().mode("append").parquet(folder);
         assertEquals(5, session.table("cached").count(), "The rows after the session's own write");
