@@ -170,6 +170,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Nested `LATERAL` subqueries with a `LIMIT` failed to plan](bug-stored-copy-has-a-column-twice.md)
 - [A part that was stored once raised errors on rows that its readers dropped](bug-stored-rows-raise-unwanted-error.md)
 - [Stored rows on disk seemed smaller than they were](bug-stored-rows-sized-when-compressed.md)
+- [`SmallExecutorsTest` got no executors if it ran after `SteadyMasterTest`](bug-test-leaks-a-resource-profile.md)
 - [Spark's pools of threads deadlocked a driver](bug-thread-pools-deadlock.md)
 - [A condition with a subnormal factor filtered rows that it passes](bug-tiny-factor-becomes-a-range.md)
 - [A request went on if its token was replaced before its query began](bug-token-replaced-during-analysis.md)

@@ -56,6 +56,8 @@ class SteadyMasterTest {
     void stop() {
         processes.forEach(RpcEnv::shutdown);
         env.shutdown();
+        // Spark keeps it for the whole process, and the next cluster would ask for its sizes of executor.
+        ResourceProfile$.MODULE$.clearDefaultProfile();
     }
 
     /** A worker that is told that it is registered lists its executors, and Spark kills those that it does not know. */
