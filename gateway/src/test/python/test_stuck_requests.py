@@ -62,7 +62,7 @@ def stacks_of(gateway):
 @known_issue("burst-of-planning-crowds-gateway", fails_with="plan at once")
 def test_an_analyst_plans_no_more_requests_at_once_than_they_may_run(gateway, add_user):
     """A burst that is large enough to defeat the limits would cripple the tests' machine, so this shows only what lets it in."""
-    hasty, most = gateway.connect(add_user("hasty", ", queries => 1")), 0
+    hasty, most = gateway.connect(add_user("twin_planner", ", queries => 1")), 0
     with ThreadPoolExecutor() as threads:
         answers = [threads.submit(hasty.sql, f"VALUES ({ENDLESS})") for _ in range(2)]
         deadline = time.monotonic() + 30
