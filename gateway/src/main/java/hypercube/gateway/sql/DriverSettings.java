@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
 import org.apache.spark.serializer.JavaSerializer;
+import org.apache.spark.sql.hypercube.AbandonedSpillsPlugin;
 import org.apache.spark.sql.hypercube.CheckedLz4Codec;
 import org.apache.spark.sql.hypercube.CheckedShuffles;
 import org.apache.spark.sql.hypercube.DamagedBlocksPlugin;
@@ -84,6 +85,7 @@ public final class DriverSettings {
                         ",",
                         GreedyTaskPlugin.class.getName(),
                         DamagedBlocksPlugin.class.getName(),
+                        AbandonedSpillsPlugin.class.getName(),
                         conf.get("spark.plugins", "")));
         VersionCatalog.settings(GatewaySetting.STORE.text(conf), GatewayCatalog.class)
                 .forEach(conf::set);

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import org.apache.commons.io.FileUtils;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.SparkException;
@@ -59,6 +60,8 @@ class DamagedScratchTest {
     private static final long ROWS = 20_000;
     private static final long SUM = ROWS * (ROWS - 1) / 2;
     private static final String SPILL_ROWS = "spark.shuffle.spill.numElementsForceSpillThreshold";
+    private static final CountDownLatch NEIGHBOUR_HAS_SPILLED = new CountDownLatch(1);
+    private static final CountDownLatch RETRY_HAS_BEGUN = new CountDownLatch(1);
 
     private static SparkSession session;
 
@@ -213,6 +216,35 @@ class DamagedScratchTest {
                         .map(deleting, Encoders.LONG())
                         .repartition(4, functions.col("value"))
                         .toJavaRDD()));
+    }
+
+    /** Spark cancels a task by an interrupt. The task beside it has a spill of its own, and goes on until then. */
+    @Test
+    @Timeout(180)
+    void aSpillThatAnInterruptBreaksOffIsDeletedAndItsNeighbourIsNot() {
+        long rows = 4 * ROWS;
+        MapFunction<Long, Long> interrupted = id -> {
+            int attempt = TaskContext.get().attemptNumber();
+            if (id == 0 && attempt == 0) {
+                NEIGHBOUR_HAS_SPILLED.await();
+            } else if (id == ROWS && attempt == 0) {
+                Thread.currentThread().interrupt();
+            } else if (id == 0) {
+                RETRY_HAS_BEGUN.countDown();
+            } else if (id == rows - 1) {
+                assertEquals(0, attempt, "The neighbour has lost its spill");
+                NEIGHBOUR_HAS_SPILLED.countDown();
+                RETRY_HAS_BEGUN.await();
+            }
+            return id;
+        };
+        assertEquals(
+                rows * (rows - 1) / 2,
+                sum(session.range(0, rows, 1, 2)
+                        .map(interrupted, Encoders.LONG())
+                        .repartition(4, functions.col("value"))
+                        .toJavaRDD()));
+        assertEquals(List.of(), filesNamed("temp_shuffle_.*"));
     }
 
     @Test
