@@ -87,7 +87,7 @@ final class ClusterCommand {
                 show(local(home).status(), console);
             } else {
                 var cluster = new ClusterAdmin(config == null ? local(home).spec() : ClusterFile.read(config));
-                show(wait ? cluster.await(console::note) : cluster.status(), console);
+                show(wait ? cluster.await(console::note).requireWhole() : cluster.status(), console);
             }
         }
     }

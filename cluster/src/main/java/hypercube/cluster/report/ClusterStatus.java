@@ -3,6 +3,8 @@ package hypercube.cluster.report;
 import hypercube.cluster.spec.ClusterSpec;
 import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +30,15 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
     /** Whether every daemon is up and all data has all of its copies, so that any one machine may be lost. */
     public boolean whole() {
         return ready() && problems().isEmpty();
+    }
+
+    public ClusterStatus requireWhole() {
+        if (!whole()) {
+            throw new CodedException(
+                    ErrorCode.CLUSTER_NOT_READY,
+                    "the cluster is not whole, so take no machine away: " + firstProblems());
+        }
+        return this;
     }
 
     public List<String> problems() {

@@ -1,0 +1,39 @@
+package hypercube.cluster.report;
+
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.cluster.spec.ClusterFile;
+import hypercube.cluster.spec.ClusterSpec;
+import hypercube.cluster.spec.Machine;
+import hypercube.store.error.CodedException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+class ClusterStatusTest {
+    private final ClusterSpec spec = ClusterFile.parse("machines = m[1-4]", Path.of("/"));
+
+    @Test
+    void aClusterThatLacksAMachineIsReadyButRefusedAsWhole() {
+        var all = statusOf(spec.machines());
+        assertSame(all, all.requireWhole());
+
+        var three = statusOf(spec.machines().subList(0, 3));
+        assertTrue(three.ready());
+        var refusal = assertThrows(CodedException.class, three::requireWhole);
+        assertTrue(refusal.reason().contains("m4 is down"), refusal.reason());
+    }
+
+    private ClusterStatus statusOf(List<Machine> up) {
+        return new ClusterStatus(spec, up.stream().collect(Collectors.toMap(machine -> machine, this::healthy)));
+    }
+
+    private NodeReport healthy(Machine machine) {
+        var daemons = spec.rolesOf(machine).stream()
+                .collect(Collectors.toMap(role -> role, role -> DaemonHealth.UP.leading()));
+        return new NodeReport(daemons, List.of(), List.of(), true);
+    }
+}
