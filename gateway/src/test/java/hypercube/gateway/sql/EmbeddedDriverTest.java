@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.management.ThreadMXBean;
 import hypercube.gateway.client.SessionFactory;
-import hypercube.testing.KnownIssue;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Map;
@@ -49,7 +48,6 @@ class EmbeddedDriverTest {
     }
 
     @Test
-    @KnownIssue(name = "cached-view-misses-own-write", failsWith = "after the session's own write")
     void aCachedViewOfFilesFollowsItsSessionsWrite() {
         start();
         String folder = home.resolve("rows").toString();
@@ -60,6 +58,10 @@ class EmbeddedDriverTest {
         assertEquals(3, session.table("cached").count());
         session.range(2).write().mode("append").parquet(folder);
         assertEquals(5, session.table("cached").count(), "The rows after the session's own write");
+        session.range(7).write().mode("overwrite").parquet(folder);
+        session.range(1).write().mode("append").parquet(folder);
+        assertEquals(8, session.table("cached").count(), "The rows after two more writes");
+        assertTrue(session.catalog().isCached("cached"));
     }
 
     private void start() {
