@@ -6,7 +6,7 @@
 
 **Cause.** The rows were dealt out by a hash of all columns, and some differ from one split to the next. An earlier fix had added the bytes of maps to that hash.
 
-**Fix.** Maps are left out of the hash, and groups are dealt out by their keys alone. Rows without such keys are still open, as `random-split-of-changing-values`.
+**Fix.** Maps are left out of the hash, and groups are dealt out by their keys alone. Rows without such keys had [a later fix](bug-random-split-of-changing-values.md).
 
 **Test.** `ActionsTest.randomSplitsDoNotGoByAMapOrAnAggregateThatChanges`.
 

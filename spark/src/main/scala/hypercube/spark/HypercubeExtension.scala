@@ -19,8 +19,8 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
       ElasticThreadPools.watch(session.sessionState.conf)
       _ => ()
     }
-    extensions.injectPlanNormalizationRule(session => new ShareChoicesOverJoin(session.asInstanceOf[SparkSession]))
     extensions.injectPlanNormalizationRule(_ => KeepColumnsOfRandomSplit)
+    extensions.injectPlanNormalizationRule(session => new ShareChoicesOverJoin(session.asInstanceOf[SparkSession]))
     extensions.injectOptimizerRule(_ => LiftSharedChoices)
     extensions.injectOptimizerRule(_ => MarkCopiedSubplans)
     extensions.injectPreCBORule(session => new RebuildLostCaches(session.asInstanceOf[SparkSession]))

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Named.named;
 
 import com.google.common.collect.Lists;
 import hypercube.spark.fixes.SparkFixesExtension;
-import hypercube.testing.KnownIssue;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -233,17 +232,33 @@ class ActionsTest {
                 FROM range(1000) a JOIN range(1000) b ON a.id = b.id GROUP BY a.id""");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a.id, unix_micros(current_timestamp()) - b.id FROM %s",
+                "SELECT rand() AS r, a.id FROM %s",
+                "SELECT named_struct('id', a.id, 'at', now()) AS s FROM %s",
+                "WITH w AS (SELECT a.id, uuid() AS u FROM %s) SELECT u, id FROM w",
+                "SELECT 0L AS age, 0L AS id UNION ALL SELECT unix_micros(now()) - b.id, a.id FROM %s WHERE a.id > 0",
+                "SELECT explode(array(hash(now(), b.id))) AS h, a.id FROM %s",
+                "SELECT a.id, b.id + (SELECT unix_micros(CAST('now' AS TIMESTAMP)) - max(id) FROM range(2)) FROM %s"
+            })
+    void norByAnyOtherColumnThatChanges(String sql) {
+        assertSplitOnce(sql.formatted("range(1000) a JOIN range(1000) b ON a.id = b.id"));
+    }
+
     @Test
-    @KnownIssue(name = "random-split-of-changing-values", failsWith = "lose or repeat rows")
-    void norByAnyOtherColumnThatChanges() {
-        assertSplitOnce(
-                "SELECT a.id, unix_micros(current_timestamp()) - b.id FROM range(1000) a JOIN range(1000) b ON a.id = b.id");
+    void aRandomSplitStaysSpreadBesideAColumnThatChanges() {
+        var split = spark.sql("""
+                WITH w AS (SELECT a.id + 1 AS n, rand() AS r FROM range(1000) a JOIN range(1000) b ON a.id = b.id)
+                SELECT r, n FROM w""").randomSplit(new double[] {1, 1}, 7)[0];
+        assertTrue(split.rdd().getNumPartitions() > 1);
     }
 
     private void assertSplitOnce(String sql) {
         var found = Stream.of(spark.sql(sql).randomSplit(new double[] {1, 1}, 7))
                 .flatMap(part -> part.collectAsList().stream())
-                .map(row -> row.getLong(0))
+                .map(row -> (row.get(0) instanceof Row fields ? fields : row).<Long>getAs("id"))
                 .sorted();
         assertTrue(EXPECTED.subList(0, 1000).equals(found.toList()), "The splits lose or repeat rows");
     }

@@ -34,6 +34,9 @@ object Repeatability {
   /** Whether one operator may give other rows or other last digits, given the same rows in another order. */
   def mayVary(node: LogicalPlan): Boolean = isChoice(node) || node.expressions.exists(_.exists(isFloatingSum))
 
+  /** The same for one value. */
+  def mayVary(value: Expression): Boolean = !value.deterministic || !ignoresOrder(value) || value.exists(isFloatingSum)
+
   /** The names of the aggregate and window functions that make an operator vary. */
   def varyingFunctions(node: LogicalPlan): Seq[String] = node.expressions.flatMap(_.collect {
     case window: WindowExpression if !ignoresOrder(window) => window.windowFunction.prettyName

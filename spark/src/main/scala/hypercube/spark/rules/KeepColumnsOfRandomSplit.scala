@@ -8,7 +8,8 @@ import org.apache.spark.sql.catalyst.trees.TreePattern.{INNER_LIKE_JOIN, LATERAL
 /**
  * `randomSplit` sorts by the columns that have an order. Spark would prune the others, such as maps, from a split whose
  * reader does not want them, and [[HashBeforeRandomSplit]] would then break that split's ties in another way. So above a
- * join they become part of the order before anything is pruned.
+ * join they become part of the order before anything is pruned. The [[ChangingColumns]] are marked now too, while the
+ * plan still shows them.
  */
 private[spark] object KeepColumnsOfRandomSplit extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan =
@@ -18,7 +19,12 @@ private[spark] object KeepColumnsOfRandomSplit extends Rule[LogicalPlan] {
         case sample @ Sample(_, _, _, _, sort: Sort)
             if !sort.global && sort.containsAnyPattern(INNER_LIKE_JOIN, LATERAL_JOIN) =>
           val (ordered, others) = sort.output.partition(column => RowOrdering.isOrderable(column.dataType))
-          if (others.isEmpty || sort.order.map(_.child) != ordered) sample
-          else sample.copy(child = sort.copy(order = sort.order :+ SortOrder(RowBytes(others), Ascending)))
+          if (sort.order != ordered.map(SortOrder(_, Ascending))) sample
+          else {
+            val changing = ChangingColumns.of(sort.child)
+            val keys = ordered.map(column => if (changing.contains(column)) ChangingKey(column) else column) ++
+              Option.when(others.nonEmpty)(RowBytes(others))
+            sample.copy(child = sort.copy(order = keys.map(SortOrder(_, Ascending))))
+          }
       }
 }
