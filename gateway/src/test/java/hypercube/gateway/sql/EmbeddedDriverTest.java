@@ -9,8 +9,10 @@ import hypercube.gateway.client.SessionFactory;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import org.apache.spark.serializer.KryoSerializer;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,22 @@ class EmbeddedDriverTest {
         session.range(1).write().mode("append").parquet(folder);
         assertEquals(8, session.table("cached").count(), "The rows after two more writes");
         assertTrue(session.catalog().isCached("cached"));
+    }
+
+    @Test
+    void aCachedDrawOverAJoinOfFilesIsReadFromTheCacheByBothUses() {
+        start();
+        String folder = home.resolve("rows").toString();
+        session.range(100).write().parquet(folder);
+        session.read().parquet(folder).createOrReplaceTempView("t");
+        var drawn = session.sql("SELECT a.id, rand() + a.id + b.id AS r FROM t a JOIN t b ON a.id = b.id")
+                .where("id < 90")
+                .cache();
+        var rows = Set.copyOf(drawn.collectAsList());
+        var twice = drawn.union(drawn);
+        assertEquals(
+                2, twice.queryExecution().withCachedData().collectLeaves().count(InMemoryRelation.class::isInstance));
+        assertEquals(rows, Set.copyOf(twice.collectAsList()));
     }
 
     private void start() {

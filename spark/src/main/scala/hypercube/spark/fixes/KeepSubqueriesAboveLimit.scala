@@ -34,7 +34,7 @@ private final class KeepSubqueriesAboveLimit(session: SparkSession) extends Rule
   /** Puts a barrier on the topmost limits. Spark could not decorrelate one that lay above an outer reference. */
   private def barred(rows: LogicalPlan): LogicalPlan = rows match {
     case _: OptimizerBarrier => rows
-    case _ if !rows.containsAnyPattern(SORT, CTE) || PlanInternals.isCached(session, rows) => rows
+    case _ if !rows.containsAnyPattern(SORT, CTE) || PlanInternals.isCached(session, rows, this) => rows
     case _: GlobalLimit | _: Offset if !PlanInternals.readsOuterRows(rows) => OptimizerBarrier(rows)
     case _ => rows.mapChildren(barred)
   }

@@ -58,14 +58,14 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
   private def leftToSpark(step: LogicalPlan): LogicalPlan = FallbackPolicy.keepingOrderOfRows(ReorderJoin(step))
 
   private def replacing(plan: LogicalPlan, steps: Set[Any])(change: LogicalPlan => LogicalPlan): LogicalPlan =
-    if (PlanInternals.isCached(session, plan)) plan
+    if (PlanInternals.isCached(session, plan, this)) plan
     else if (isShareable(plan) && steps(key(plan))) change(plan)
     else mapBelow(plan)(replacing(_, steps)(change))
 
   /** Shows each use of a WITH that Spark would inline. */
   private def inlined(plan: LogicalPlan): LogicalPlan = {
     def hasACachedWith =
-      stepsOf(plan).exists(part => part.containsPattern(CTE) && PlanInternals.isCached(session, part))
+      stepsOf(plan).exists(part => part.containsPattern(CTE) && PlanInternals.isCached(session, part, this))
     if (PlanInternals.isSelfContained(plan) && !hasACachedWith) InlineCTE()(plan) else plan
   }
 
@@ -89,7 +89,7 @@ private[spark] final class ShareChoicesOverJoin(session: SparkSession) extends R
   private def defining(plan: LogicalPlan, repeated: Set[Any]): LogicalPlan = {
     val definitions = mutable.LinkedHashMap.empty[Any, CTERelationDef]
     def named(part: LogicalPlan): LogicalPlan =
-      if (PlanInternals.isCached(session, part)) part
+      if (PlanInternals.isCached(session, part, this)) part
       else if (!isShareable(part) || !repeated(key(part))) mapBelow(part)(named)
       else {
         if (!definitions.contains(key(part))) {

@@ -5,6 +5,7 @@ import org.apache.spark.rdd.{DeterministicLevel, RDD}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern.{LIMIT, OFFSET}
+import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
@@ -66,9 +67,12 @@ object PlanInternals {
   def avoidCteIdClashes(): Unit = CTERelationDef.curId.accumulateAndGet(1L << 32, math.max)
 
   /** Whether Spark will read the whole of this part from its cache. */
-  def isCached(session: SparkSession, part: LogicalPlan): Boolean = {
+  def isCached(session: SparkSession, part: LogicalPlan, asker: Rule[LogicalPlan]): Boolean = {
     val cache = session.sharedState.cacheManager
-    !cache.isEmpty && cache.useCachedData(part).isInstanceOf[InMemoryRelation]
+    // The cache knows a plan as the last normalisation rule has left it.
+    def laterRules = session.sessionState.planNormalizationRules.dropWhile(_.ruleName != asker.ruleName).drop(1)
+    def normalised = laterRules.foldLeft(part)((plan, rule) => rule(plan))
+    !cache.isEmpty && cache.useCachedData(normalised).isInstanceOf[InMemoryRelation]
   }
 
   /** The objects that pass between the steps of a typed Dataset cannot be stored as rows. */
