@@ -79,6 +79,16 @@ def test_asking_for_an_errors_details_opens_no_session_past_the_limit(channel, a
         open_session(channel, token, ids[-1])
 
 
+def test_a_revoked_users_sessions_do_not_count_against_the_next_of_that_name(channel, admin, add_user):
+    for _ in range(2):
+        token = add_user("namesake")
+        for _ in range(SESSIONS):
+            open_session(channel, token, str(uuid.uuid4()))
+        with pytest.raises(grpc.RpcError, match="LIMIT_REACHED"):
+            open_session(channel, token, str(uuid.uuid4()))
+        admin.sql("CALL revoke_user('namesake')")
+
+
 def test_requests_that_come_together_open_no_session_past_the_limit(channel, add_user):
     token = add_user("hasty")
 

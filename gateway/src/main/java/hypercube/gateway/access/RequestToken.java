@@ -13,8 +13,12 @@ public record RequestToken(String hash) {
         }
     };
 
+    public static RequestToken of(String token) {
+        return new RequestToken(UserRegistry.hash(token));
+    }
+
     public static void during(String token, Runnable request) {
-        SERVED.set(new RequestToken(UserRegistry.hash(token)));
+        SERVED.set(of(token));
         try {
             request.run();
         } finally {

@@ -1,5 +1,9 @@
 package hypercube.gateway.internals;
 
+import static scala.jdk.javaapi.CollectionConverters.asJava;
+
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connect.service.ExecuteKey;
 import org.apache.spark.sql.connect.service.SessionKey;
@@ -9,8 +13,11 @@ import scala.Option;
 
 /** A client's session in Spark Connect, which may or may not be open. */
 public record ConnectSession(String user, String id) {
-    public static int countOf(String user) {
-        return all().listActiveSessions().count(session -> session.userId().equals(user));
+    public static Set<String> idsOf(String user) {
+        return asJava(all().listActiveSessions()).stream()
+                .filter(session -> session.userId().equals(user))
+                .map(session -> session.sessionId())
+                .collect(Collectors.toSet());
     }
 
     public boolean isOpen() {

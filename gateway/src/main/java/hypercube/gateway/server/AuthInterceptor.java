@@ -13,8 +13,12 @@ import hypercube.gateway.sql.PositionalParameters;
 import hypercube.store.catalog.VersionScope;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.spark.SparkContext;
@@ -50,6 +54,12 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
     /** Held from counting an analyst's sessions until the new one is among them. */
     private static final Object OPENING = new Object();
 
+    /** The sessions that earlier holders of a name had left open when a token first opened one. They are not counted. */
+    private record LeftSessions(RequestToken successor, Set<String> ids) {}
+
+    /** Guarded by {@link #OPENING}. */
+    private static final Map<String, LeftSessions> LEFT_BY_NAME = new HashMap<>();
+
     @Override
     public <Q, A> ServerCall.Listener<Q> interceptCall(
             ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> next) {
@@ -65,7 +75,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
             public void onMessage(Q request) {
                 refused = refused
                         || !passes(call, headers, user -> {
-                            accepted = letIn((Message) request, user);
+                            accepted = letIn((Message) request, user, tokenIn(headers));
                             if (accepted instanceof ExecutePlanRequest execution) {
                                 abandonIfCancelled(execution);
                             }
@@ -76,7 +86,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
             /** This is where Spark begins to handle the request. Its session may have been released since it came. */
             @Override
             public void onHalfClose() {
-                if (!refused && passes(call, headers, user -> openSessionOf(accepted, user))) {
+                if (!refused && passes(call, headers, user -> openSessionOf(accepted, user, tokenIn(headers)))) {
                     boolean onlyAnalyses = accepted instanceof AnalyzePlanRequest;
                     String caller = accepted == null ? "" : sessionOf(accepted).user();
                     Runnable handler = super::onHalfClose;
@@ -116,7 +126,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
         return Objects.requireNonNullElse(headers.get(AUTHORIZATION), "").replaceFirst("^Bearer ", "");
     }
 
-    private Message letIn(Message request, Optional<User> user) {
+    private Message letIn(Message request, Optional<User> user, String token) {
         var contextField = request.getDescriptorForType().findFieldByName("user_context");
         String name = user.map(User::name).orElse(sessionOf(request).user());
         Message own = request.toBuilder()
@@ -135,7 +145,7 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
         if (own instanceof ReattachExecuteRequest reattach) {
             refuseIfInDoubt(sessionOf(own), reattach);
         }
-        openSessionOf(own, user);
+        openSessionOf(own, user, token);
         return own instanceof ExecutePlanRequest execution && !execution.hasOperationId()
                 ? execution.toBuilder()
                         .setOperationId(UUID.randomUUID().toString())
@@ -183,14 +193,14 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
     }
 
     /** @param request null if the client has ended a call without sending one */
-    private void openSessionOf(Message request, Optional<User> user) {
+    private void openSessionOf(Message request, Optional<User> user, String token) {
         if (request == null || request instanceof ReleaseSessionRequest) {
             return;
         }
         ConnectSession wanted = sessionOf(request);
         boolean analyst = user.filter(known -> !known.mayDoAnything()).isPresent();
         try {
-            var session = analyst && !wanted.isOpen() ? openWithinLimit(wanted) : wanted.open();
+            var session = analyst && !wanted.isOpen() ? openWithinLimit(wanted, RequestToken.of(token)) : wanted.open();
             session.sessionState().conf().setConfString(ServerContext.CALLER, wanted.user());
             if (analyst) {
                 // A hint would hand a join to Spark, whose joins have no estimate and so no limit.
@@ -203,9 +213,16 @@ record AuthInterceptor(ServerContext serverContext, SparkContext spark) implemen
         }
     }
 
-    private SparkSession openWithinLimit(ConnectSession wanted) {
+    private SparkSession openWithinLimit(ConnectSession wanted, RequestToken token) {
         synchronized (OPENING) {
-            int open = ConnectSession.countOf(wanted.user());
+            Set<String> ids = ConnectSession.idsOf(wanted.user());
+            LeftSessions left = LEFT_BY_NAME.compute(
+                    wanted.user(),
+                    (name, known) -> known != null && known.successor().equals(token)
+                            ? known
+                            : new LeftSessions(token, new HashSet<>(ids)));
+            left.ids().retainAll(ids);
+            int open = ids.size() - left.ids().size();
             if (!wanted.isOpen() && open >= GatewaySetting.ANALYST_SESSIONS.count(serverContext.conf())) {
                 throw new CodedException(
                         ErrorCode.LIMIT_REACHED,
