@@ -40,6 +40,9 @@ public final class BatchRunner {
     private static final Duration TICK = Duration.ofMillis(250);
     private static final int TICKS_PER_SAVE = 4;
 
+    /** A pin lasts for a day, so many renewals in a row may fail. */
+    private static final Duration PIN_RENEWAL = Duration.ofMinutes(10);
+
     private final List<BatchQuery> batch;
     private final ResultDestination out;
     private final BatchOptions terms;
@@ -62,6 +65,10 @@ public final class BatchRunner {
 
     /** Throws only if the night cannot begin. How it ended is in the summary. */
     public BatchSummary run() throws IOException {
+        return run(PIN_RENEWAL);
+    }
+
+    BatchSummary run(Duration pinRenewal) throws IOException {
         try (var folder = new BatchOutputFolder(out, gateways)) {
             var logbook = begin(folder);
             long version = logbook.context().version();
@@ -78,7 +85,12 @@ public final class BatchRunner {
                     .formatted(
                             version, tasks.size(), batch.size(), equal.firsts().size(), lanes));
             var agenda = new Agenda(equal.firsts(), lanes, InstantSource.system());
-            follow(BackgroundThreads.run(() -> work(agenda, equal, runner, lanes)), agenda, logbook, folder);
+            follow(
+                    BackgroundThreads.run(() -> work(agenda, equal, runner, lanes)),
+                    agenda,
+                    logbook,
+                    folder,
+                    pinRenewal);
 
             var summary = logbook.atTheEnd(runner.halt());
             folder.save(summary);
@@ -120,6 +132,10 @@ public final class BatchRunner {
         var context = BatchContext.of(version, terms, gateways);
         earlier.ifPresent(night -> requireSameStore(night, context));
         return context;
+    }
+
+    private void renewPin(long version) {
+        gateways.current().call("pin", Map.of("name", pinName(), "version", version));
     }
 
     /** The pin outlives gateways and this process, so an unfinished night finds its version for another day. */
@@ -212,8 +228,15 @@ public final class BatchRunner {
         });
     }
 
-    private void follow(CompletableFuture<Void> work, Agenda agenda, BatchLog logbook, BatchOutputFolder folder) {
+    private void follow(
+            CompletableFuture<Void> work,
+            Agenda agenda,
+            BatchLog logbook,
+            BatchOutputFolder folder,
+            Duration pinRenewal) {
         var began = Instant.now();
+        var renewed = start;
+        var renewing = CompletableFuture.<Void>completedFuture(null);
         var saving = CompletableFuture.<Void>completedFuture(null);
         for (int tick = 1; !work.isDone(); tick++) {
             work.copy().completeOnTimeout(null, TICK.toMillis(), MILLISECONDS).join();
@@ -231,7 +254,13 @@ public final class BatchRunner {
             if (tick % TICKS_PER_SAVE == 0 && saving.isDone()) {
                 saving = BackgroundThreads.run(() -> folder.save(summary)).exceptionally(triedAgainSoon -> null);
             }
+            if (renewing.isDone() && !Instant.now().isBefore(renewed.plus(pinRenewal))) {
+                renewed = Instant.now();
+                renewing =
+                        BackgroundThreads.run(() -> renewPin(summary.version())).exceptionally(triedAgainLater -> null);
+            }
         }
+        renewing.join();
         saving.join();
         work.join();
     }
