@@ -12,5 +12,4 @@ named. It does not make them again, since other sessions share them; if one is m
 
 **Test.** `theNextGatewaysViewIsNotTakenForTheSessionsOwn`, in `FailoverTest`.
 
-**Cost.** Such a session ends. The shell cannot tell who changed a shared view between two of its statements, so it checks those too. A
-shell of an earlier build that sees a shared view dropped fails at its next failover.
+**Cost.** Such a session ends. A shell of an earlier build that sees a shared view dropped fails at its next failover.

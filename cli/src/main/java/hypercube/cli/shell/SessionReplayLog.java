@@ -31,6 +31,9 @@ final class SessionReplayLog {
         }
     }
 
+    /** A statement with one of these may change a view without spelling out its name. */
+    private static final Pattern HIDES_NAMES = Pattern.compile("(?i)\\b(EXECUTE|IDENTIFIER|CASCADE)\\b|\\$\\{|``|\"\"");
+
     private final List<String> statements = new ArrayList<>();
     /** What the statements have made of each item that they touched; null for one that they removed. */
     private final Map<String, StateRow> expected = new HashMap<>();
@@ -87,7 +90,7 @@ final class SessionReplayLog {
     private void logChanges(GatewaySession gateway) {
         var after = stateAt(gateway);
         state.forEach((name, item) -> {
-            if (!after.containsKey(name)) {
+            if (!after.containsKey(name) && mayBeOwnChange(name, item)) {
                 expected.put(name, null);
                 if (!item.isShared()) {
                     statements.add(item.remove);
@@ -96,7 +99,8 @@ final class SessionReplayLog {
         });
         after.forEach((name, item) -> {
             // A statement may have defined a shared view just as this gateway already had it.
-            if (!item.equals(state.get(name)) || item.isShared() && mentions(unlogged, name)) {
+            if (!item.equals(state.get(name)) && mayBeOwnChange(name, item)
+                    || item.isShared() && mentions(unlogged, name)) {
                 expected.put(name, item);
                 statements.addAll(item.restore == null ? List.of(unlogged) : item.restore);
             }
@@ -104,6 +108,13 @@ final class SessionReplayLog {
         state = after;
         applied.put(gateway, statements.size());
         unlogged = null;
+    }
+
+    /** Other clients change shared views too. */
+    private boolean mayBeOwnChange(String name, StateRow item) {
+        return !item.isShared()
+                || mentions(unlogged, name)
+                || HIDES_NAMES.matcher(unlogged).find();
     }
 
     private static boolean mentions(String sql, String sharedItem) {

@@ -54,6 +54,8 @@ class FailoverTest {
     private static Client withGlobalView;
     private static Client withCatalogView;
     private static Client withLostGlobalView;
+    private static Client withIndirectGlobalView;
+    private static Client bystander;
     private static String valuesBefore;
     private static CompletableFuture<String> interrupted;
 
@@ -124,6 +126,9 @@ class FailoverTest {
         Files.writeString(days.resolve("wednesday.csv"), "wednesday");
         operator.ask(load("t", "x\n2\n", true) + load("u", "x,y\n1,2\n", false));
 
+        bystander = new Client("SELECT 1");
+        withIndirectGlobalView = new Client("EXECUTE IMMEDIATE 'CREATE GLOBAL TEMP VIEW the' || 'irs AS SELECT 1'");
+        bystander.ask("DECLARE n = 7");
         withGlobalView = new Client("CREATE GLOBAL TEMP VIEW watch AS SELECT 'today'");
         withCatalogView = new Client("CREATE VIEW spark_catalog.default.kept AS SELECT 'today' AS day");
         withLostGlobalView = new Client("DECLARE n = 7; CREATE GLOBAL TEMP VIEW lost AS SELECT 'today'");
@@ -157,6 +162,15 @@ class FailoverTest {
         assertEquals(
                 ErrorCode.BAD_SQL,
                 failureOf(withLostGlobalView, "TABLE global_temp.lost").code());
+    }
+
+    @Test
+    void anotherClientsGlobalViewStopsOnlyThatClient() {
+        new Client("CREATE GLOBAL TEMP VIEW theirs AS SELECT 2");
+        assertEquals("7", bystander.ask("SELECT n"));
+        String message =
+                failureOf(withIndirectGlobalView, "TABLE global_temp.theirs").message();
+        assertTrue(message.contains("theirs would no longer be the same"), message);
     }
 
     /** Three sessions stand for three gateways, each with its own value of a setting. */
