@@ -11,7 +11,6 @@ covers two losses. After a third loss, a query that is still being reduced reads
 
 **Test.** `FirstEstimateTest.whenALostLayoutIsBuiltAgain` and `RepeatedLossesTest.eachQueryHasTheLayoutBuiltThreeTimesAtMost`. The fault checker's `a_layouts_rows_are_told_before_they_move` now counts in CI.
 
-**Still open.** A building that breaks off is tried again up to three times, and is not counted (`broken-building-not-counted`). Charging each try in full would use up the reserve
-while the layout is still finding out which machine is cut off, and so one fault could fail a query.
+A building that breaks off [counts too](bug-broken-building-not-counted.md).
 
 **Cost.** A reduced query survives two losses, where it survived eight. In a query's report, `layout.rows` has doubled, and is there even if nothing was built. A night's `--explain` still gives one building.

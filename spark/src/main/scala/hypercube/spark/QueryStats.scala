@@ -46,7 +46,7 @@ final class QueryStats private[spark] (
       estimate,
       followed.flatMap(_.report).asJava,
       otherRows,
-      laidOut,
+      laidOut + layoutBudget.wastedRows,
       bytes + followed.map(_.networkBytes).sum,
       reduction())
   }
@@ -97,6 +97,8 @@ final class QueryStats private[spark] (
     override def follow(reduction: ReductionProgress): Unit = QueryStats.this.synchronized(reductions :+= reduction)
 
     override def awaitEstimate(session: SparkSession): Unit = FirstEstimates.await(session)
+
+    override def canTellEstimate: Boolean = ledger.forall(_.executions.nonEmpty)
 
     override def announce(): Unit = if (!statement.exists(_.isEstimating)) tell()
 

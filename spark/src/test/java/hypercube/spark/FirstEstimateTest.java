@@ -7,8 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.report.QueryEstimate;
 import hypercube.spark.fuzz.Snapshots;
 import hypercube.testing.KnownIssue;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.spark.SparkContext;
+import org.apache.spark.TaskContext;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
@@ -124,6 +127,30 @@ class FirstEstimateTest {
         assertEquals(1, Outcome.inABatch(spark, sql.formatted("RIGHT")).accuracy());
         double accuracy = Outcome.inABatch(spark, sql.formatted("FULL")).accuracy();
         assertTrue(accuracy <= 1.5, "The cell's rows were fetched again: " + accuracy + " times the estimate");
+    }
+
+    /** Spark Connect asks for a query's plan before it begins the execution that an estimate belongs to. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT * FROM t ORDER BY cents, id LIMIT 20)",
+                "(SELECT * FROM t WHERE id < (SELECT max(n) FROM (SELECT count(*) AS n FROM t GROUP BY cents)))"
+            })
+    void whenAQueryIsPlannedBeforeItsExecutionBegins(String firstHop) {
+        var sql = "SELECT a.id, c.id FROM " + firstHop
+                + " a JOIN t b ON b.src = a.dst JOIN t c ON c.src = b.dst AND c.dst = a.src";
+        var expected = Outcome.inABatch(spark, sql);
+        assertEquals(1, expected.reducedBlocks());
+
+        var told = new CopyOnWriteArrayList<QueryEstimate>();
+        try (var watch = Hypercube.watch(spark, told::add)) {
+            var query = spark.sql(sql);
+            query.queryExecution().executedPlan();
+            assertEquals(0, watch.report().otherRows(), "Rows have moved before the estimate");
+
+            new Outcome(Answer.of(query.collectAsList()), watch.report()).assertAnswer(expected.answer());
+            new FirstEstimate(told.get(0).rows(), 0, new Outcome(expected.answer(), watch.report())).assertKept();
+        }
     }
 
     /** Spark looks for the values by a query of its own, before the pivot has a plan. */
@@ -295,6 +322,25 @@ class FirstEstimateTest {
             assertEquals(5, spark.sql(sql).collectAsList().size());
             assertTrue(watch.report().estimate().isBound());
         }
+    }
+
+    /** A cancellation ends a query's jobs a moment before it stops the query. Here only the jobs ever hear of it. */
+    @Test
+    void aCountThatIsCancelledGivesNoEstimate() {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10m");
+        var ids = spark.range(0, 1, 1, 1).toDF();
+        var rows = ids.javaRDD().map(row -> {
+            SparkContext.getOrCreate().cancelStage(TaskContext.get().stageId());
+            Eventually.holds("the task is killed", TaskContext.get()::isInterrupted);
+            return row;
+        });
+        spark.createDataFrame(rows, ids.schema()).createOrReplaceTempView("slow");
+        var told = new CopyOnWriteArrayList<Long>();
+        try (var watch = Hypercube.watch(spark, estimate -> told.add(estimate.rows()))) {
+            var query = spark.sql("SELECT a.id FROM slow a LEFT JOIN range(3) b ON b.id < a.id");
+            assertThrows(Exception.class, query::collectAsList);
+        }
+        assertEquals(List.of(), told);
     }
 
     /** The second block is planned for more workers than the bound reckoned with, as if the cluster had grown. */

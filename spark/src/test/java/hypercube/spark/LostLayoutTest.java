@@ -9,7 +9,6 @@ import hypercube.core.layout.LayoutBuilder;
 import hypercube.core.reduce.SemiJoinReducer;
 import hypercube.core.report.QueryEstimate;
 import hypercube.spark.fuzz.Snapshots;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -75,13 +74,13 @@ class LostLayoutTest {
     }
 
     @Test
-    @KnownIssue(name = "broken-building-not-counted", failsWith = "Only the whole building")
     void aBuildingThatBreaksOffIsCounted() throws Exception {
         var scan = new Tripwire(signals, LayoutBuilder.class, Tripwire.Effect.CRASH);
         Snapshots.hold(Hops.rows(spark), Hops.SPLITS, scan).createOrReplaceTempView("hops");
         var report = survives(RINGS, estimate -> assertTrue(scan.wasReached())).report();
         long ofOneBuilding = report.reduction().layout().orElseThrow().rows() / 2;
         assertTrue(report.layoutRows() > ofOneBuilding, "Only the whole building was counted");
+        assertEquals(2 * ofOneBuilding, report.layoutRows(), "One loss costs one building");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package hypercube.spark.batch
 
 import java.util.concurrent.{CompletableFuture, ConcurrentHashMap}
+import java.util.concurrent.atomic.AtomicInteger
 
 import scala.annotation.tailrec
 import scala.collection.concurrent.TrieMap
@@ -8,6 +9,7 @@ import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
 
+import hypercube.core.report.LayoutEstimate
 import hypercube.spark.codegen.SessionSettings
 import hypercube.spark.driver.{DriverRuntime, LayoutBudget}
 import hypercube.spark.recognise.PlanEquivalence
@@ -24,6 +26,7 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
   private var current: Option[CompletableFuture[LayoutGeneration]] = None
   private val id = runtime.scheduler.newShuffleId()
   private var buildings = 0
+  private val brokenInARow = new AtomicInteger
   private var users = 0
   private var usersWithPriority = 0
   private var isRetired = false
@@ -58,7 +61,10 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
 
   def claim(): Unit = claimedUntil = ClusterLayout.Claim.fromNow
 
-  /** Starts to build it if need be. It fails only after several tries, or if the query's budget is used up. */
+  /**
+   * Starts to build it if need be. It fails if the query's budget is used up, or if the building breaks off, which the budget
+   * pays for. Tries that move no row are free, and several are made.
+   */
   def generation(budget: LayoutBudget): CompletableFuture[LayoutGeneration] = synchronized {
     val isGone = current.forall(building => building.isDone && built(building).forall(_.isLost))
     if (budget.admits(id, if (isGone) buildings + 1 else buildings)) {
@@ -66,7 +72,11 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
         buildings += 1
         current = Some(CompletableFuture.supplyAsync(() => build(ClusterLayout.Tries), ClusterLayout.inBackground))
       }
-      current.get.copy()
+      current.get.whenComplete { (_, failure) =>
+        Option(failure).map(_.getCause).collect { case broken: BrokenBuildingException =>
+          budget.waste(broken.takeRows())
+        }
+      }
     } else {
       val reason = "the layout was lost three times, and one more building would move over 1.5 times its estimate"
       CompletableFuture.failedFuture(new IllegalStateException(reason))
@@ -116,7 +126,14 @@ private final class ClusterLayout(runtime: DriverRuntime, val definition: Layout
     Option.when(building.isDone && !building.isCompletedExceptionally)(building.join())
 
   @tailrec private def build(tries: Int): LayoutGeneration = Try(buildOnce()) match {
-    case Success(generation) => generation
+    case Success(generation) =>
+      brokenInARow.set(0)
+      generation
+    case Failure(broken: BrokenBuildingException) =>
+      ClusterLayout.log.warn(broken.getMessage)
+      if (brokenInARow.incrementAndGet() >= LayoutEstimate.MOST_BUILDINGS) restsUntil = ClusterLayout.Rest.fromNow
+      else Thread.sleep(ClusterLayout.RetryPause.toMillis)
+      throw broken
     case Failure(cause) =>
       ClusterLayout.log.warn(s"A layout could not be built: ${cause.getMessage}")
       if (tries == 1 || runtime.context.isStopped) {

@@ -18,7 +18,15 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.hypercube.PeerAddress
 
 /** A layout is gone from the executors, or could not be built there. It can be built again. */
-private final class LayoutLostException(reason: String) extends RuntimeException(reason)
+private class LayoutLostException(reason: String) extends RuntimeException(reason)
+
+/** A building broke off after its rows had begun to move. A lost member cannot say how many had, so they all count. */
+private final class BrokenBuildingException(reason: String, rows: Long) extends LayoutLostException(reason) {
+  private val uncounted = new AtomicLong(rows)
+
+  /** Only the first caller gets them. */
+  def takeRows(): Long = uncounted.getAndSet(0)
+}
 
 /**
  * One building of a layout, on a fixed set of executors. It ends for good when one of them is lost or cannot reach
@@ -43,6 +51,8 @@ private final class LayoutGeneration(
   private val reductions = new AtomicLong
   private val unreportedCost = new AtomicReference[Option[LayoutCost]](None)
 
+  private var hasMovedRows = false
+
   @volatile private var addresses = Seq.empty[PeerAddress]
   @volatile private var summaries = Seq.empty[LocalLayout.TableSummary]
 
@@ -65,7 +75,9 @@ private final class LayoutGeneration(
     watchExecutors()
     addresses = askAll[PeerAddress](_ => LayoutCommand.Listen)
     askAll[Unit](member => LayoutCommand.Open(member, addresses, definition.heapBytes))
+    askAll[Unit](_ => LayoutCommand.TryLinks)
     val scans = definition.tables.map(table => scansOf(table.copies, table.scan))
+    hasMovedRows = true
     val built = askAll[BuiltLayout] { member =>
       LayoutCommand.Build(definition.spec, scans.map(_(member)), definition.workingBytes, definition.settings)
     }
@@ -79,7 +91,8 @@ private final class LayoutGeneration(
   } catch {
     case failure: Exception =>
       lose(Option(failure.getCause).getOrElse(failure).getMessage)
-      throw loss.get
+      val reason = s"The layout could not be built: ${loss.get.getMessage}"
+      throw if (hasMovedRows) new BrokenBuildingException(reason, definition.movedRows) else loss.get
   }
 
   /** Only the first caller gets it. */

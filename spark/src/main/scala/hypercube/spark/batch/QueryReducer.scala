@@ -51,8 +51,9 @@ private[spark] final class QueryReducer(
   private def reduce(opened: LogicalPlan, graph: ScanGraph): Either[Option[String], ReducedPlan] = try {
     for {
       layout <- layoutFor(opened).filterOrElse(mayHelp(graph, _), None)
-      folded = new ScalarSubqueries(session, scope).foldedInto(opened)
-      reduced <- Using.resource(layout.use(hasPriority))(_ => reduce(folded, layout, QueryReducer.Tries))
+      folded = if (listener.canTellEstimate) new ScalarSubqueries(session, scope).foldedInto(opened) else opened
+      reduced <- Using.resource(layout.use(hasPriority))(_ =>
+        reduce(folded, layout, QueryReducer.Tries, isRepeat = false))
     } yield reduced
   } catch {
     case failed: ExecutionException => Left(Some(failed.getCause.getMessage))
@@ -87,7 +88,8 @@ private[spark] final class QueryReducer(
   @tailrec private def reduce(
       opened: LogicalPlan,
       layout: ClusterLayout,
-      tries: Int): Either[Option[String], ReducedPlan] = {
+      tries: Int,
+      isRepeat: Boolean): Either[Option[String], ReducedPlan] = {
     val outcome =
       try {
         layout.tellTo(listener.layouts)
@@ -95,19 +97,28 @@ private[spark] final class QueryReducer(
         val generation =
           if (batch.isDefined) Some(layout.generation(listener.layouts).get()) else layout.readyWithin(listener.layouts)
         progress.end()
-        Some(for {
+        Right(for {
           built <- generation.toRight(None)
           errors = possibleErrors(layout.definition, built)
           graph = ScanGraph.of(opened, errors)
+          _ <- Either.cond(
+            listener.canTellEstimate || LayoutDesigner.temporaryCopies(graph, layout.definition).isEmpty,
+            (),
+            Some("an input would have to be computed before the query has its estimate")
+          )
           tables = QueryTables.of(opened, graph, layout, built, scope, listener)
           planner = new ReductionPlanner(graph, layout, tables.definition, settings)
           _ <- Either.cond(planner.isOfUse, (), tables.notes.lastOption)
-          reduced <- reduceOn(opened, planner, errors, tables, layout, built, isRepeat = tries < QueryReducer.Tries)
+          reduced <- reduceOn(opened, planner, errors, tables, layout, built, isRepeat)
         } yield reduced)
       } catch {
-        case lost: ExecutionException if Reduction.isLoss(lost.getCause) && tries > 1 && layout.isWorthAwaiting => None
+        case lost: ExecutionException if Reduction.isLoss(lost.getCause) && tries > 1 && layout.isWorthAwaiting =>
+          Left(lost.getCause)
       }
-    if (outcome.isDefined) outcome.get else reduce(opened, layout, tries - 1)
+    outcome match {
+      case Right(decided) => decided
+      case Left(loss) => reduce(opened, layout, tries - 1, isRepeat || !loss.isInstanceOf[BrokenBuildingException])
+    }
   }
 
   private def possibleErrors(definition: LayoutDefinition, generation: LayoutGeneration) =

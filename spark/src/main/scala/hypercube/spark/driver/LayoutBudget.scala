@@ -11,11 +11,17 @@ import hypercube.core.report.LayoutEstimate
 private[spark] final class LayoutBudget {
   private val told = mutable.Map.empty[Int, LayoutEstimate]
   private val used = mutable.Map.empty[Int, Set[Int]].withDefaultValue(Set.empty)
+  private var wasted = 0L
 
   /** None if the query uses no layout. */
   def estimate: Option[LayoutEstimate] = synchronized(told.values.reduceOption(_.plus(_)))
 
   def tell(layout: Int, ofOneBuilding: LayoutEstimate): Unit = synchronized(told(layout) = ofOneBuilding.withReserve)
+
+  /** The rows of the buildings that broke off while the query waited for them. */
+  def wastedRows: Long = synchronized(wasted)
+
+  def waste(rows: Long): Unit = synchronized(wasted += rows)
 
   /** Whether the query may use this building, which then counts. */
   def admits(layout: Int, building: Int): Boolean = synchronized {

@@ -14,6 +14,9 @@ trait QueryListener {
   /** Returns when the query's first estimate has been told, so that rows may move. */
   def awaitEstimate(session: SparkSession): Unit
 
+  /** An estimate belongs to an SQL execution, and Spark Connect plans a query before it begins one. No row may move then. */
+  def canTellEstimate: Boolean
+
   /** Charges the query for a round. */
   def follow(round: JoinProgress): Unit
 

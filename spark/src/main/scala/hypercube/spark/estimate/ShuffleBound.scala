@@ -3,12 +3,13 @@ package hypercube.spark.estimate
 import scala.collection.mutable
 import scala.util.control.NonFatal
 
-import hypercube.core.report.QueryEstimate
+import hypercube.core.report.{JoinException, QueryEstimate}
 import hypercube.spark.batch.{ReducedJoin, SingleCellBlock, SurvivorScan}
 import hypercube.spark.driver.{BroadcastExecution, DriverRuntime, HypercubeSettings}
 import hypercube.spark.estimate.OutputBound.times
 import hypercube.spark.recognise._
 import hypercube.spark.scope.{QueryScope, QueryScopes}
+import org.apache.spark.SparkException
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
 import org.apache.spark.sql.catalyst.expressions.{
   DynamicPruningSubquery,
@@ -65,7 +66,7 @@ private[spark] final class ShuffleBound(
   private def ofQuery(optimised: LogicalPlan, place: Place, scope: QueryScope): Option[Double] =
     try QueryScopes.of(session.sparkContext).apart(_ => ofPart(optimised, place).reduceOption(_ + _))
     catch {
-      case NonFatal(failure) =>
+      case NonFatal(failure) if !isCancellation(failure) && !session.sparkContext.isStopped =>
         scope.failIfStopped()
         log.warn("The rows that a query will move could not be bounded", failure)
         Some(OutputBound.Unbounded)
@@ -289,6 +290,14 @@ private[spark] object ShuffleBound {
 
     /** Whether the rows that move here are in the figure. */
     def counts: Boolean = feedsAJoin || isAfterJoins
+  }
+
+  /** The count may hear of this before its query does. A job that has filled a heap is cancelled too, but alone. */
+  private def isCancellation(failure: Throwable): Boolean = failure match {
+    case ours: JoinException => ours.code == JoinException.Code.CANCELLED
+    case sparks: SparkException =>
+      sparks.getCondition == "SPARK_JOB_CANCELLED" && !sparks.getMessage.contains(JoinException.Code.OUT_OF_MEMORY.name)
+    case _ => false
   }
 
   private def isAJoin(plan: LogicalPlan): Boolean = plan match {

@@ -94,6 +94,7 @@ private final class ExecutorLayouts(
         (_, failure) => if (members.contains(generation)) reportBroken(generation, member, failure),
         runtime.waitingThreads)
       Future.unit
+    case LayoutCommand.TryLinks => members(generation).tryLinks().asScala
     case build: LayoutCommand.Build => members(generation).build(build).asScala
     case add: LayoutCommand.AddTable => members(generation).add(add).asScala
     case LayoutCommand.DropTable(id) => Future.successful(members(generation).drop(id))

@@ -60,6 +60,9 @@ private final class LayoutMember(
     case other => throw new IllegalArgumentException(s"$other is no notice")
   }
 
+  def tryLinks(): CompletableFuture[Unit] =
+    exchange.finish(new PeerExchange.Step(LayoutMember.TrialOperation, 0), Array.emptyByteArray).thenApply(_ => ())
+
   def build(command: LayoutCommand.Build): CompletableFuture[BuiltLayout] = {
     base = command
     val scans = new LayoutMember.Scans(command.tables, command.settings, workspace)
@@ -143,6 +146,8 @@ private final class LayoutMember(
 
 private object LayoutMember {
   private val SampledRows = 4096
+
+  private val TrialOperation = Long.MinValue
 
   private val BaseOperation = -1L
 

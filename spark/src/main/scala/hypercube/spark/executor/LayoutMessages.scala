@@ -21,6 +21,9 @@ object LayoutCommand {
    */
   final case class Open(self: Int, members: Seq[PeerAddress], heapBytes: Long) extends LayoutCommand
 
+  /** Goes to every member. Answered once it has heard from all the others, so that a link that is down costs no rows. */
+  case object TryLinks extends LayoutCommand
+
   /** Answered with a [[BuiltLayout]]. */
   final case class Build(spec: LayoutSpec, tables: Seq[TableScan], workingBytes: Long, settings: SessionSettings)
       extends LayoutCommand
