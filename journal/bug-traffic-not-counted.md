@@ -10,4 +10,4 @@
 
 **Test.** `ChangingExecutorsTest.networkBytesCountTheCopiesOfStoredRows` and `networkBytesCountWhatFailedTasksHadFetched`.
 
-**Cost.** None. The figure errs upwards for a join in place, whose small inputs are counted at their size in memory and travel compressed.
+**Cost.** None. Broadcasts were [mended later](bug-broadcast-bytes-uncompressed.md).

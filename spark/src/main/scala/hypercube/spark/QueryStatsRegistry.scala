@@ -24,7 +24,7 @@ import org.apache.spark.sql.execution.adaptive.{BroadcastQueryStageExec, QuerySt
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange.ENSURE_REQUIREMENTS
 import org.apache.spark.sql.execution.joins.BaseJoinExec
-import org.apache.spark.sql.hypercube.SparkSchedulerState
+import org.apache.spark.sql.hypercube.{PlanInternals, SparkSchedulerState}
 
 /**
  * Finds the [[QueryStats]] of the query that a thread works for. Spark hands local properties on to the threads that it
@@ -140,13 +140,13 @@ private final class CountOtherRows(session: SparkSession) extends Rule[SparkPlan
         if (isJoined(stage)) watch.statement.foreach(_.spend(stage.plan.id, rows(stage)))
         watch.aboutToRead(stage.plan.id, rows(stage))
         watch.exchanged(stage.plan.id, rows(stage), written - written / executors)
-      case stage: BroadcastQueryStageExec if !stage.broadcast.exists(_.isInstanceOf[BroadcastInputExec]) =>
-        watch.statement.foreach(_.spend(stage.broadcast.id, executors * rows(stage)))
-        val copies = if (session.sparkContext.isLocal) 0 else executors
-        watch.exchanged(
-          stage.broadcast.id,
-          executors * rows(stage),
-          copies * stage.getRuntimeStatistics.sizeInBytes.toLong)
+      case stage: BroadcastQueryStageExec =>
+        // The driver gathers the rows, and each executor fetches a copy.
+        val copies = if (session.sparkContext.isLocal) 0 else 1 + executors
+        // A block counts the rows of its own broadcasts.
+        val moved = if (stage.broadcast.exists(_.isInstanceOf[BroadcastInputExec])) 0 else executors * rows(stage)
+        if (moved > 0) watch.statement.foreach(_.spend(stage.broadcast.id, moved))
+        watch.exchanged(stage.broadcast.id, moved, copies * PlanInternals.sentBytes(stage))
       case _ =>
     }
     plan

@@ -46,6 +46,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import scala.Option;
 import scala.Tuple2;
 import scala.collection.immutable.Map$;
@@ -290,6 +292,21 @@ class ChangingExecutorsTest {
         assertTrue(
                 reported >= copiedBytes,
                 "%,d bytes are reported, and copies alone had %,d".formatted(reported, copiedBytes));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"JOIN", "LEFT JOIN"})
+    void networkBytesCountBroadcastsAsTheyTravel(String join) {
+        spark.conf().set("spark.sql.autoBroadcastJoinThreshold", "10m");
+        spark.conf().set("spark.hypercube.stayRows", 1000);
+        var sql = """
+            SELECT max(hash(a.id, b.text)) FROM range(100000) a
+            %s (SELECT id, rpad(id, 10000, 'x') AS text FROM range(100)) b ON b.id = a.id""".formatted(join);
+        var outcome = Outcome.of(spark, sql);
+
+        assertEquals(join.equals("JOIN") ? 1 : 0, outcome.stayingBlocks());
+        long reported = outcome.report().networkBytes();
+        assertTrue(reported > 100 * 8 * EXECUTORS && reported < 100 * 10_000, reported + " bytes are reported");
     }
 
     /** Each of the first two attempts at a task fails on its first group, by when it has fetched all its rows. */

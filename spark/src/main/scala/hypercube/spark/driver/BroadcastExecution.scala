@@ -42,7 +42,6 @@ private[spark] final class BroadcastExecution(session: SparkSession, block: Broa
 
   def announce(listener: QueryListener): Unit = {
     runtime.open(id, ledger)
-    if (gatherings > 0) progress.sendsEveryRow()
     if (!isExact) progress.chargesByTasks()
     progress.estimated(estimate, Some(ledger))
     listener.follow(progress)

@@ -71,8 +71,6 @@ final class JoinProgress(round: Int) {
 
   private[driver] def spreadOver(executors: Int): Unit = synchronized { remoteFraction = 1 - 1.0 / executors }
 
-  private[driver] def sendsEveryRow(): Unit = synchronized { remoteFraction = 1 }
-
   private[spark] def enter(phase: String): Unit = synchronized {
     val now = System.nanoTime
     phaseMillis.put(current, (now - sinceNanos) / 1000000)

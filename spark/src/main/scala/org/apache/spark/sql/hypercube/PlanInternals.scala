@@ -1,15 +1,18 @@
 package org.apache.spark.sql.hypercube
 
 import hypercube.spark.recognise.OptimizerBarrier
+import org.apache.spark.SparkEnv
 import org.apache.spark.rdd.{DeterministicLevel, RDD}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern.{LIMIT, OFFSET}
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.adaptive.BroadcastQueryStageExec
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
 import org.apache.spark.sql.types.ObjectType
+import org.apache.spark.storage.BroadcastBlockId
 
 object PlanInternals {
 
@@ -40,6 +43,18 @@ object PlanInternals {
 
   /** Whether a partition that is computed again may give its rows in another order. */
   def isUnordered(rdd: RDD[_]): Boolean = rdd.outputDeterministicLevel != DeterministicLevel.DETERMINATE
+
+  /** The size of one copy of a broadcast that has been made, as it travels: serialised and compressed. */
+  def sentBytes(stage: BroadcastQueryStageExec): Long = {
+    val id = stage.broadcast.relationFuture.get().id
+    Iterator
+      .from(0)
+      .map(piece => SparkEnv.get.blockManager.getStatus(BroadcastBlockId(id, s"piece$piece")))
+      .takeWhile(_.isDefined)
+      .flatten
+      .map(status => status.memSize.max(status.diskSize))
+      .sum
+  }
 
   private def notCollected(part: LogicalPlan): LogicalPlan =
     if (part.containsAnyPattern(LIMIT, OFFSET)) OptimizerBarrier(part) else part
