@@ -248,6 +248,16 @@ class ArbitraryChoicesTest {
         assertTrue(fuse.exists(), "an executor died");
     }
 
+    /** The pages of one list go to several reducers, and a list that is collected again has another order. */
+    @Test
+    void soDoThoseOfAListThatIsDealtOutByItsPositions() {
+        assertEachIdOnceThoughAnExecutorDies("""
+                SELECT if(spark_partition_id() < 40, id, crash_once(id)) AS id FROM (
+                  SELECT /*+ REPARTITION(64, k, page) */ k, page, ids[page] AS id
+                  FROM (SELECT id % 20000 AS k, collect_list(id) AS ids FROM range(0, 200000, 1, 10) GROUP BY k)
+                  LATERAL VIEW explode(sequence(0, 9)) AS page)""");
+    }
+
     /** Returns the file that the function leaves when it kills its executor. */
     private static File defineCrashOnce(String query) {
         var fuse = folder.resolve("blown-" + query.hashCode()).toFile();

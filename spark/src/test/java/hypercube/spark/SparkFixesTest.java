@@ -108,6 +108,13 @@ class SparkFixesTest {
             true;  SELECT id % 7, sum(id / 3) AS total FROM range(0, 99, 1, 2) GROUP BY 1 ORDER BY total
             true;  SELECT DISTINCT * FROM (SELECT 1 UNION ALL SELECT explode(slice(collect_list(id), 1, 3)) FROM range(0, 99, 1, 2))
             true;  SELECT /*+ REPARTITION(3, k) */ * FROM (SELECT id % 7 AS k, sum(id / 3) FROM range(0, 99, 1, 2) GROUP BY k ORDER BY 2 LIMIT 3)
+            true;  SELECT /*+ REPARTITION(11, k) */ k FROM (SELECT id % 7 AS k, sum(id / 3) AS total FROM range(0, 99, 1, 2) GROUP BY k) WHERE total > 1
+            true;  SELECT k, page, ids[page] FROM (SELECT id % 7 AS k, collect_list(id) AS ids FROM range(0, 99, 1, 2) GROUP BY k) LATERAL VIEW explode(array(0, 1)) AS page ORDER BY k, page
+            true;  SELECT id, sum(id / 3) OVER (PARTITION BY id % 7) FROM range(0, 99, 1, 2) ORDER BY id
+            true;  SELECT /*+ MERGE(b) */ * FROM (SELECT max(id) AS id FROM range(0, 99, 1, 2) GROUP BY id % 50) LEFT JOIN range(0, 99, 1, 2) b USING (id) LIMIT 9
+            false; SELECT count(*) FROM (SELECT id FROM range(0, 99, 1, 2) LIMIT 9)
+            false; SELECT id % 7, sum(id / 3), count(DISTINCT id) FROM range(0, 99, 1, 2) GROUP BY 1
+            false; SELECT id % 7 AS k, sum(id / 3) AS total FROM range(0, 99, 1, 2) GROUP BY k HAVING count(*) > 1 ORDER BY k + 1
             false; SELECT id % 7, sum(id / 3) FROM range(0, 99, 1, 2) WHERE id IN (SELECT id FROM range(0, 99, 1, 2) LIMIT 9) GROUP BY 1
             false; SELECT id % 7 AS k, sum(id / 3), any_value(id) FROM range(0, 99, 1, 2) GROUP BY k ORDER BY k
             false; SELECT id % 7, sum(id) AS total FROM range(0, 99, 1, 2) GROUP BY 1 ORDER BY total, rand()

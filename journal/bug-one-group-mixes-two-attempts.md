@@ -1,0 +1,18 @@
+# A lost executor mixed two attempts at one group's list or choice
+
+**Found by.** A tester of the core, who read the fix for [rows shuffled by a random value](bug-random-shuffle-loses-rows.md), and killed one executor.
+
+**How it showed.** Each account's payments were gathered by `collect_list`, cut into pages and shuffled. Of 240,000 ids, 221,282 came out, some of them twice,
+with exit code 0. An `any_value` that was joined to its account's payments had two values for one account.
+
+**Cause.** A shuffle was guarded only if its key came from such an aggregate. But `explode`, a join or a window hands one group's value to several reducers by
+other keys, and those that had finished kept the first attempt's value. From reading, the `LIMIT` that Spark pushes below an outer join's shuffle was not guarded either.
+
+**Fix.** The tracing of columns is deleted. `ChecksumUnrepeatableShuffles` guards every shuffle above the final step of such an aggregate, or above a task's `LIMIT`.
+Only a sort of the groups by their own keys, and the gathering of a `LIMIT` into one task, go without.
+
+**Test.** `ArbitraryChoicesTest.soDoThoseOfAListThatIsDealtOutByItsPositions` had 184,635 ids of 200,000 without the fix.
+`SparkFixesTest.onlyShufflesThatMayComeOutOtherwiseHaveChecksums` has the other shapes.
+
+**Cost.** On a cluster, more shuffles have their input written to two disks, such as that of a second grouping above a sum of doubles. That was not timed.
+If both copies are lost after some reducers have given their results, such a query may now fail with `WORKERS_LOST`.
