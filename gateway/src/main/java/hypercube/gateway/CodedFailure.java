@@ -52,7 +52,8 @@ public record CodedFailure(ErrorCode code, String message) {
     private static final Pattern CANCELLED = Pattern.compile("\\[(OPERATION_CANCELED|SPARK_JOB_CANCELLED)]");
     private static final Pattern LOST_WORKERS = Pattern.compile("ExecutorLostFailure|\\S*FetchFailed"
             + "|\\w+Stage \\d+ \\(.*\\) has failed the maximum allowable number|Master removed our application"
-            + "|(\\S+KryoException: )?\\S+\\.DamagedBytesException: "
+            + "|(\\S+KryoException: )?\\S+\\.DamagedBytesException: |hypercube\\.core\\.tile\\.CorruptBlockException: "
+            + "|java\\.io\\.UncheckedIOException: Cannot read \\S+, which holds a cell "
             + "|A shuffle map stage with indeterminate output was failed");
 
     /** Java tells ENOSPC from other failures to write only by the system's own words, with which the message ends. */

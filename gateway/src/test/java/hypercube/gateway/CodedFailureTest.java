@@ -102,6 +102,8 @@ class CodedFailureTest {
             MALFORMED_CSV | hypercube.store.error.CodedException: [MALFORMED_CSV] a.csv, line 2: [FAILED] y
             SLACK_EXHAUSTED | hypercube.core.report.RetryBudgetExhaustedException: [SLACK_EXHAUSTED] Too much.
             WORKERS_LOST | ExecutorLostFailure (executor 1 exited caused by one of the running tasks)
+            WORKERS_LOST | hypercube.core.tile.CorruptBlockException: A block does not match its checksum.
+            WORKERS_LOST | java.io.UncheckedIOException: Cannot read /tmp/a, which holds a cell that is too large for memory: null
             DISK_FULL | java.io.IOException: No space left on device
             DISK_FULL | java.nio.file.FileSystemException: /tmp/a: No space left on device
             DISK_FULL | java.io.FileNotFoundException: /tmp/a (No space left on device)
