@@ -258,6 +258,13 @@ class ArbitraryChoicesTest {
                   LATERAL VIEW explode(sequence(0, 9)) AS page)""");
     }
 
+    @Test
+    void aSourceThatHasNoVersionIsReadOnce() {
+        spark.read().format(LiveTable.class.getName()).load().createOrReplaceTempView("live");
+        assertEachIdOnceThoughAnExecutorDies("""
+                SELECT crash_once(l.id + a.id - l.partner) AS id FROM live l JOIN acc a ON a.id = l.partner""");
+    }
+
     /** Returns the file that the function leaves when it kills its executor. */
     private static File defineCrashOnce(String query) {
         var fuse = folder.resolve("blown-" + query.hashCode()).toFile();

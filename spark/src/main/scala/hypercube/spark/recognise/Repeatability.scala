@@ -8,6 +8,8 @@ import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils.isBinaryStable
 import org.apache.spark.sql.execution.LogicalRDD
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
+import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation, FileTable}
 import org.apache.spark.sql.types.DoubleType
 
 /**
@@ -23,7 +25,7 @@ object Repeatability {
    * Whether computing a partition again gives the same rows, in some order, to the last bit. A block's input must, since
    * a last digit may decide which cell a row goes to, and the cells check their tiles' checksums.
    */
-  def isRepeatable(plan: LogicalPlan): Boolean = !makesAChoice(plan) && !rounds(plan)
+  def isRepeatable(plan: LogicalPlan): Boolean = !makesAChoice(plan) && !drifts(plan)
 
   /** Whether two copies of the plan may differ by more than rounding. */
   def makesAChoice(plan: LogicalPlan): Boolean = plan.collectWithSubqueries { case node => node }.exists(isChoice)
@@ -77,16 +79,29 @@ object Repeatability {
     case other => other.isInstanceOf[AggregateFunction] && !addsUp(other)
   }
 
-  /** A scalar subquery is computed before any task runs, so every attempt at a task has the same value. */
-  private def rounds(plan: LogicalPlan): Boolean = plan.exists {
-    case cube: CubeJoin => cube.block.sources.exists(source => rounds(source.plan))
-    case cached: InMemoryRelation => rounds(cached.cacheBuilder.logicalPlan)
+  /**
+   * Whether it rounds a floating sum or reads live data. A scalar subquery is computed before any task runs, so every
+   * attempt at a task has the same value.
+   */
+  private def drifts(plan: LogicalPlan): Boolean = plan.exists {
+    case cube: CubeJoin => cube.block.sources.exists(source => drifts(source.plan))
+    case cached: InMemoryRelation => drifts(cached.cacheBuilder.logicalPlan)
+    case table if isLive(table) => true
     case node =>
       node.expressions.exists(_.exists {
         case scalar: ScalarSubquery if !scalar.isCorrelated => false
-        case subquery: SubqueryExpression => rounds(subquery.plan)
+        case subquery: SubqueryExpression => drifts(subquery.plan)
         case other => isFloatingSum(other)
       })
+  }
+
+  /** A source that has neither a list of files nor a version, such as a database, may change between two readings. */
+  private def isLive(table: LogicalPlan): Boolean = table match {
+    case read: LogicalRelation => !read.relation.isInstanceOf[HadoopFsRelation]
+    case read: DataSourceV2ScanRelation => isLive(read.relation)
+    case read: DataSourceV2Relation =>
+      !read.table.isInstanceOf[FileTable] && read.table.version == null && TableSnapshot.of(read).isEmpty
+    case _ => false
   }
 
   private def isFloatingSum(function: Expression): Boolean = addsUp(function) && function.dataType == DoubleType
