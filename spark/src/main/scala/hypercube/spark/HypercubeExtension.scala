@@ -25,6 +25,7 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectOptimizerRule(_ => MarkCopiedSubplans)
     extensions.injectPreCBORule(session => new RebuildLostCaches(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => ReopenSubqueryJoins)
+    extensions.injectPreCBORule(_ => RunOtherExtensionsFirst)
     extensions.injectPreCBORule(session => new MaterializeCopiedSubplans(session.asInstanceOf[SparkSession]))
     extensions.injectPreCBORule(_ => RecogniseMultiJoins)
     extensions.injectPreCBORule(_ => ComputeRandomKeysFirst)

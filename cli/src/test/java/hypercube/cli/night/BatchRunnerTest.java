@@ -44,7 +44,7 @@ class BatchRunnerTest {
             Files.delete(awaitLease(night, "The night has not pinned its version"));
             awaitLease(night, "The night has not renewed its pin");
         } finally {
-            gateways.close();
+            gateways.close().join();
             gateway.kill();
             thread.join();
         }

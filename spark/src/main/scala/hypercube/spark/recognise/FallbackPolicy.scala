@@ -44,7 +44,8 @@ object FallbackPolicy {
   def reason(join: Join): String = ofJoin(join).getOrElse {
     val joins = FlattenedJoins.of(join)
     val atoms = joins.inputs.size + join.collect { case cube: CubeJoin => cube.block.query.size }.sum
-    if (atoms > JoinQuery.MAX_ATOMS) TooMany else ofBlock(join, joins).getOrElse(Dependent)
+    if (atoms > JoinQuery.MAX_ATOMS) TooMany
+    else ofBlock(join, joins).getOrElse(s"$Dependent, or another extension must see the scans of a subquery")
   }
 
   def describe(join: Join): String = {

@@ -14,7 +14,12 @@ import org.apache.spark.sql.catalyst.trees.TreePattern
  */
 private[spark] object RecogniseMultiJoins extends Rule[LogicalPlan] {
   def appliesTo(plan: LogicalPlan): Boolean =
-    HypercubeSettings.isEnabled(conf) && !plan.isStreaming && !plan.isInstanceOf[RowLevelWrite]
+    HypercubeSettings.isEnabled(conf) && !plan.isStreaming && !plan.isInstanceOf[RowLevelWrite] && !mustStayVisible(
+      plan)
+
+  /** Spark optimises a subquery before the query around it, in which another extension may expect to find its scans. */
+  private def mustStayVisible(plan: LogicalPlan): Boolean =
+    plan.isInstanceOf[Subquery] && RunOtherExtensionsFirst.anyExist
 
   override def apply(plan: LogicalPlan): LogicalPlan =
     if (!appliesTo(plan)) plan

@@ -90,6 +90,9 @@ object PlanInternals {
     !cache.isEmpty && cache.useCachedData(normalised).isInstanceOf[InMemoryRelation]
   }
 
+  /** New instances of the pre-CBO rules that the session's extensions have added to Spark's own, in their order. */
+  def injectedPreCboRules(session: SparkSession): Seq[Rule[LogicalPlan]] = session.extensions.buildPreCBORules(session)
+
   /** The objects that pass between the steps of a typed Dataset cannot be stored as rows. */
   def holdsNoJvmObjects(part: LogicalPlan): Boolean = !part.output.exists(_.dataType.isInstanceOf[ObjectType])
 
