@@ -3,7 +3,7 @@
 **Found by.** A tester of the clients.
 
 **How it showed.** On a user's own Spark, with our extension named before Delta Lake's, a query that read a table in an inner and in an outer join saw two
-versions of it while another thread wrote.
+versions of it while another thread wrote. A transaction also did not learn what a join had read, so two racing inserts both committed, and left duplicates.
 
 **Cause.** Delta pins one version for the query in a pre-CBO rule, and those run in the order of the extensions. Ours had hidden the scans in a block by
 then, and each input was later pinned by itself. A block in a subquery hid them in either order, since Spark optimises subqueries first.
