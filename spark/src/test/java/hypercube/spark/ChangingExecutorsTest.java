@@ -22,6 +22,7 @@ import org.apache.spark.TaskCommitDenied;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.api.java.function.MapPartitionsFunction;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.Encoders;
@@ -29,6 +30,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.SQLExecution;
@@ -149,7 +151,7 @@ class ChangingExecutorsTest {
             var newcomer = new DriverRequest.PlaceCell(new TaskPlace("newcomer", -1), 0);
             var survivor = new DriverRequest.PlaceCell(new TaskPlace(Collections.min(executors.ids()), -1), 0);
             assertEquals(true, ledger.answer(newcomer));
-            ledger.answer(new DriverRequest.ChargeSurvivors(1, 0));
+            ledger.answer(new DriverRequest.ChargeSurvivors(newcomer.task(), 0, 1, 0));
             assertEquals(List.of(false, true), List.of(ledger.answer(newcomer), ledger.answer(survivor)));
         }
     }
@@ -197,9 +199,8 @@ class ChangingExecutorsTest {
         assertTrue(retryBudget >= 100_000, "One mapper's rows cannot be fetched twice");
     }
 
-    /** An executor that is cut off has the cell's output discarded, is given the cell itself, and is then lost. So the query makes it three times. */
+    /** An executor that is cut off has the cell's output discarded, time and again. The cell is then lost with one that made it. */
     @Test
-    @KnownIssue(name = "single-cell-exhausted", failsWith = "would shuffle over 1.5 times the estimate")
     void aSingleCellsOutputMayBeDiscardedAndThenLost() {
         var sql = "SELECT a.id, b.id FROM hops a JOIN hops b ON b.src = a.dst";
         Hypercube.expect(spark.sql(sql));
@@ -209,10 +210,14 @@ class ChangingExecutorsTest {
             SQLExecution.withNewExecutionId(execution, Option.empty(), () -> {
                 var cell = RepeatedLossesTest.find(SingleCellJoinRdd.class, execution.toRdd());
                 long rows = cell.count();
-                assertEquals(rows, cell.count());
-                assertEquals(rows, assertDoesNotThrow(cell::count));
+                String maker = executorOf(cell);
+                for (int discarded = 0; discarded < 5; discarded++) assertEquals(rows, assertDoesNotThrow(cell::count));
+                executors.kill(maker);
+                for (int discarded = 0; discarded < 3; discarded++) assertEquals(rows, assertDoesNotThrow(cell::count));
                 return rows;
             });
+            var report = watch.report();
+            assertTrue(report.shuffledRows() <= 1.5 * report.estimate().blockRows(), report::toString);
         }
     }
 
@@ -324,6 +329,14 @@ class ChangingExecutorsTest {
             spark.sql(sql.formatted("fails_twice")).collectAsList();
             Eventually.holds("they are counted", () -> watch.report().networkBytes() > 1.25 * calm);
         }
+    }
+
+    /** Computes the only partition, and says where. */
+    private static String executorOf(RDD<InternalRow> rows) {
+        return rows.toJavaRDD()
+                .mapPartitions(all -> List.of(SparkEnv.get().executorId()).iterator())
+                .collect()
+                .get(0);
     }
 
     /** One row on each of these executors, in a table that is taken to be large. */

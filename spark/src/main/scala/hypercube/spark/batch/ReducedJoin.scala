@@ -6,7 +6,7 @@ import hypercube.core.report.JoinEstimate
 import hypercube.core.tile.ColumnarRows
 import hypercube.spark.codegen.{ColumnPacker, SessionSettings}
 import hypercube.spark.driver._
-import hypercube.spark.executor.{CellAccount, SingleCellJoin}
+import hypercube.spark.executor.{CellAccount, ExecutorCommand, SingleCellJoin}
 import hypercube.spark.recognise.{GroupedOutput, JoinSource, MultiJoin}
 import hypercube.spark.scope.QueryScope
 import org.apache.spark.rdd.RDD
@@ -68,7 +68,7 @@ private[spark] final class SingleCellBlock private[batch] (
     unreduced: Seq[Long])
     extends ReducedJoin(written, inputs) {
   private val runtime = survivors.runtime
-  private val mayBeLost = !runtime.context.isLocal
+  private val mayBeLost = account.mayBeLost
 
   override def dryRun(session: SparkSession, scope: QueryScope, conf: HypercubeConf): JoinEstimate = estimate
 
@@ -95,6 +95,10 @@ private[spark] final class SingleCellBlock private[batch] (
     progress.estimated(estimate, Some(ledger))
     listener.announce()
     survivors.lease.onRelease(progress.enter("done"))
+    if (mayBeLost) survivors.lease.onRelease {
+      ledger.dropped()
+      runtime.tellAll(ExecutorCommand.Drop(account.ledger))
+    }
     () => {
       val join =
         SingleCellJoin(query, sources.map(_.selection), tuples, totals, conf.blockRows, SessionSettings.of(session))

@@ -18,12 +18,13 @@ private object ReducedPlan {
 
   private final class Rewriter(survivors: Survivors, placement: SurvivorPlacement) {
     private val execution = Option(survivors.runtime.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
+    private val mayBeLost = !survivors.runtime.context.isLocal
 
     /** @param ledger that of the single cell which the plan is an input of */
     def closed(plan: LogicalPlan, ledger: Option[Int]): LogicalPlan = plan match {
       case scan: NumberedScan =>
         placement.atomOf.get(scan.number).fold(scan.written) { atom =>
-          val account = ledger.map(CellAccount(_, execution, survivors.counts(atom).rows))
+          val account = ledger.map(CellAccount(_, execution, mayBeLost, scan.number, survivors.counts(atom).rows))
           if (placement.isGathered(scan)) survivors.gathered(scan, atom, account) else survivors.inPlace(scan, atom)
         }
       case open: OpenBlock => open.cube.copy(block = reduced(open))(open.cube.written)
@@ -43,7 +44,8 @@ private object ReducedPlan {
           val scans = open.children.map(scansOf)
           val fetched = scans.map(_.flatMap(scan => placement.atomOf.get(scan.number)).map(survivors.counts))
           val unreduced = scans.map(_.filterNot(scan => placement.atomOf.contains(scan.number)).map(_.table.rows).sum)
-          new SingleCellBlock(open.block, sources, survivors, CellAccount(id, execution, 0), fetched, unreduced)
+          val account = CellAccount(id, execution, mayBeLost, CellAccount.UnreducedInput, 0)
+          new SingleCellBlock(open.block, sources, survivors, account, fetched, unreduced)
         case None =>
           val direct = open.children.zipWithIndex.collect {
             case (scan: NumberedScan, source) if placement.atomOf.contains(scan.number) =>

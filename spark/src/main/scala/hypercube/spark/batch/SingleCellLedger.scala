@@ -10,6 +10,7 @@ import org.apache.spark.sql.hypercube.SparkSchedulerState
 
 /**
  * Charges each fetch of a single cell's rows as it is granted, and refuses one that would pass 1.5 times the estimate.
+ * Executors keep what they have fetched, so only their loss, or a task's own error, can use up the fetches.
  *
  * @param mayBeLost if not, as in local mode, a second fetch is no retry: the program has asked for the output twice
  */
@@ -29,6 +30,12 @@ private final class SingleCellLedger(
   /** Spark runs a task again whatever its error. One that is in the data would come again, so no row moves for it. */
   private val dataErrors = mutable.Map.empty[Long, Array[Byte]]
 
+  /** The executors that have kept each input. Some may have been lost since. */
+  private val keepers = mutable.Map.empty[Int, Set[String]].withDefaultValue(Set.empty)
+
+  /** How often each reader has been charged for each input. */
+  private val fetches = mutable.Map.empty[(Long, Int), Int].withDefaultValue(0)
+
   /** An executor that comes later may be a lost machine come back, about to be lost again. */
   private val trusted = scheduler.executors
   private val redirector = new TaskRedirector(scheduler)
@@ -36,23 +43,38 @@ private final class SingleCellLedger(
   override def answer(request: DriverRequest): Any = synchronized {
     request match {
       case DriverRequest.PlaceCell(task, reader) =>
-        val isLastFetch = mayBeLost && chargedRows(reader) > 0
+        if (keepers.nonEmpty && keepers.values.forall(_(task.executor))) redirector.accepted()
+        val isLastFetch = mayBeLost && chargedRows(reader) > 0 && !keepers.values.exists(_(task.executor))
         !(isLastFetch && !trusted(task.executor) && redirector.redirect(task, trusted))
-      case DriverRequest.ChargeSurvivors(_, reader) if mayBeLost && dataErrors.contains(reader) =>
+      case DriverRequest.ChargeSurvivors(_, _, _, reader) if mayBeLost && dataErrors.contains(reader) =>
         FailureReply(dataErrors(reader))
-      case DriverRequest.ChargeSurvivors(rows, reader) =>
-        if (!mayBeLost || chargedRows(reader) + rows <= 1.5 * estimate.rows) chargedRows(reader) += rows
-        else {
+      case DriverRequest.ChargeSurvivors(task, input, rows, reader) =>
+        keepers(input) -= task.executor
+        val isAffordable = !mayBeLost || chargedRows(reader) + rows <= 1.5 * estimate.rows
+        // A third fetch of one input would take what is in reserve for the others.
+        if ((!isAffordable || fetches((reader, input)) >= 2) && redirector.redirect(task, keepers(input))) false
+        else if (isAffordable) {
+          chargedRows(reader) += rows
+          fetches((reader, input)) += 1
+          true
+        } else {
           val reason = "Fetching the join's rows once more would shuffle over 1.5 times the estimate"
           FailureReply(failures.getOrElse(reader, MessageSerializer.write(new RetryBudgetExhaustedException(reason))))
         }
-      case DriverRequest.CellFetched(bytes) => shuffledBytes += bytes
-      case DriverRequest.CellFailed(reader, cause, isInTheData) =>
+      case DriverRequest.CellFetched(input, bytes, keeper) =>
+        redirector.accepted()
+        shuffledBytes += bytes
+        keepers(input) ++= keeper
+      case DriverRequest.CellFailed(executor, reader, cause, isInTheData) =>
+        keepers.mapValuesInPlace((_, executors) => executors - executor)
         (if (isInTheData) dataErrors else failures).getOrElseUpdate(reader, cause)
         ()
       case other => throw new IllegalArgumentException(s"$other is not for a single cell")
     }
   }
+
+  /** The run has ended, and the executors delete what they have kept. */
+  def dropped(): Unit = synchronized(keepers.clear())
 
   override def progress: Double = 0
 

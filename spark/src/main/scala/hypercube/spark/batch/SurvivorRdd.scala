@@ -86,7 +86,7 @@ private final class SingleCellJoinRdd(
 
   override def compute(partition: Partition, task: TaskContext): Iterator[InternalRow] = {
     unreduced.declineIfUnsafe(task)
-    if (unreduced.rows > 0) unreduced.charge(task)
+    if (unreduced.rows > 0) unreduced.keptOr(task)(Nil)
     val partitions = partition.asInstanceOf[SingleCellJoinRdd.Cell].inputs
     join.run(inputs.zip(partitions).map { case (input, own) => input.iterator(own, task) }, task)
   }

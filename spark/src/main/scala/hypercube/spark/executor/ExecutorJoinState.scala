@@ -29,6 +29,8 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
   @volatile private var located = MapOutputLocations(-1, Some(Array.empty), None)
   @volatile private var dropped = false
 
+  private[executor] val cellInputs = new CellInputStore(() => scratchFile())
+
   private[executor] def buffers: ShuffleBuffers = runtime.buffers
 
   private[executor] def scratchFile(): Path = runtime.storage.scratchFile()
@@ -104,6 +106,7 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
 
   private[executor] def drop(): Unit = {
     dropped = true
+    cellInputs.close()
     segments.keys.foreach(segment => segments.remove(segment).foreach(_ => runtime.files.remove(id, segment)))
     synchronized(heldGroups.keys.toSeq.foreach(releaseIfUnused))
   }

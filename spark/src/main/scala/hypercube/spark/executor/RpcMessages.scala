@@ -66,13 +66,17 @@ object DriverRequest {
   /** Survivors have come from other executors. `otherRows` are those among them that no estimate covers. */
   final case class SurvivorsMoved(otherRows: Long, bytes: Long) extends DriverRequest
 
-  /** Asks leave to fetch an atom's rows for a single cell. A task and any task that redoes it are the same reader. */
-  final case class ChargeSurvivors(rows: Long, reader: Long) extends DriverRequest
+  /**
+   * Asks leave to fetch an input of a single cell. A task and any task that redoes it are the same reader. Answered with
+   * false if the task is to be started again on an executor that has kept the input.
+   */
+  final case class ChargeSurvivors(task: TaskPlace, input: Int, rows: Long, reader: Long) extends DriverRequest
 
   /** Comes before a task fetches anything for a single cell. Answered with whether it may run on its executor. */
   final case class PlaceCell(task: TaskPlace, reader: Long) extends DriverRequest
-  final case class CellFetched(bytes: Long) extends DriverRequest
-  final case class CellFailed(reader: Long, cause: Array[Byte], isInTheData: Boolean) extends DriverRequest
+  final case class CellFetched(input: Int, bytes: Long, keeper: Option[String]) extends DriverRequest
+  final case class CellFailed(executor: String, reader: Long, cause: Array[Byte], isInTheData: Boolean)
+      extends DriverRequest
 
   /** Asks leave for an executor to hold a broadcast block's small inputs. Answered with whether it may. */
   final case class ChargeBroadcast(task: TaskPlace) extends DriverRequest

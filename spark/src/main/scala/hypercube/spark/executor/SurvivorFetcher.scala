@@ -9,37 +9,9 @@ import scala.util.{Failure, Success, Try}
 
 import hypercube.core.layout.KeySelection
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
-import hypercube.spark.codegen.InputEvaluationException
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.TaskContext
 import org.apache.spark.sql.hypercube.{PeerAddress, SparkSchedulerState}
-
-/**
- * Where a single cell's rows are charged.
- *
- * @param execution the SQL query that began the join, if one did
- * @param rows how many one fetch brings
- */
-final case class CellAccount(ledger: Int, execution: Option[String], rows: Long) {
-
-  /** Ends the task if the cell's last affordable fetch had better go to another executor. */
-  def declineIfUnsafe(task: TaskContext): Unit = {
-    val request = DriverRequest.PlaceCell(TaskPlace.of(task), JoinTask.reader(task, execution))
-    if (!ExecutorRuntime.here.ask[Boolean](ledger, request)) SparkSchedulerState.decline(task)
-  }
-
-  /** Throws if the cell cannot afford one more fetch. */
-  def charge(task: TaskContext): Unit = {
-    val runtime = ExecutorRuntime.here
-    val reader = JoinTask.reader(task, execution)
-    runtime.ask[Any](ledger, DriverRequest.ChargeSurvivors(rows, reader))
-    task.addTaskFailureListener { (_: TaskContext, cause: Throwable) =>
-      val isInTheData = InputEvaluationException.unapply(cause)
-      Try(runtime.ask[Any](ledger, DriverRequest.CellFailed(reader, MessageSerializer.write(cause), isInTheData)))
-      ()
-    }
-  }
-}
 
 /**
  * Brings a task one atom's survivors from some shards of a layout.
@@ -64,12 +36,12 @@ final class SurvivorFetcher(handler: Int, atom: Int, keys: KeySelection, columnC
 
   /** All in one chunk. If they are rows of a cell, they are charged before they move. */
   def all(shards: Seq[Int], cell: Option[CellAccount]): ColumnarRows = {
-    cell.foreach(_.charge(task))
-    fetch(shards)
-    val blocks = arrived.values.flatten.toSeq
-    cell.foreach(account => runtime.ask[Any](account.ledger, DriverRequest.CellFetched(bytesOf(blocks))))
-    reportRemote(areEstimated = cell.isDefined)
-    read(blocks)
+    def fetchAll() = {
+      fetch(shards)
+      reportRemote(areEstimated = cell.isDefined)
+      arrived.values.flatten.toSeq
+    }
+    read(cell.fold(fetchAll())(_.keptOr(task)(fetchAll())))
   }
 
   private def read(blocks: Seq[TileBlock]) = TileBlockReader.read(blocks.asJava, Array.range(0, columnCount), 0)
@@ -132,7 +104,7 @@ private object SurvivorFetcher {
   private val PollMillis = 50L
   private val SilenceMillis = 400L
 
-  private def blocksIn(bytes: Array[Byte]): Seq[TileBlock] = Seq.unfold(0) { offset =>
+  def blocksIn(bytes: Array[Byte]): Seq[TileBlock] = Seq.unfold(0) { offset =>
     Option
       .when(offset < bytes.length)(TileBlock.of(bytes, offset))
       .map(block => block -> (offset + block.header.length))

@@ -5,13 +5,15 @@ import java.util.concurrent.{CompletableFuture, ThreadLocalRandom, TimeUnit}
 
 import scala.collection.mutable.ArrayBuffer
 
-import org.apache.spark.{SparkContext, TaskContext}
+import org.apache.commons.lang3.exception.ExceptionUtils
+import org.apache.spark.{SparkContext, TaskContext, TaskKilledException}
 import org.apache.spark.executor.CommitDeniedException
 import org.apache.spark.internal.config.CPUS_PER_TASK
 import org.apache.spark.rdd.RDD
 import org.apache.spark.scheduler._
 import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend
 import org.apache.spark.scheduler.hypercube.TaskPlacement
+import org.apache.spark.shuffle.FetchFailedException
 import org.apache.spark.util.Utils
 
 /** What Spark's scheduler knows at this moment. Listeners hear it later, and may miss it. */
@@ -119,6 +121,12 @@ object SparkSchedulerState {
   /** Ends a task so that Spark runs it again, and does not count a failure. */
   def decline(task: TaskContext): Nothing =
     throw new CommitDeniedException("The work is on another executor", task.stageId(), task.partitionId(), 0)
+
+  /** Whether the task has only been declined or killed, or has missed another executor's output. */
+  def isBlameless(failure: Throwable): Boolean = ExceptionUtils.getThrowables(failure).exists {
+    case _: CommitDeniedException | _: TaskKilledException | _: FetchFailedException => true
+    case _ => false
+  }
 
   /** Lets this thread evaluate expressions for the task, which read their settings from its context. */
   def actFor(task: TaskContext): Unit = TaskContext.setTaskContext(task)

@@ -1,0 +1,61 @@
+package hypercube.spark.executor
+
+import scala.util.Try
+
+import hypercube.core.tile.TileBlock
+import hypercube.spark.codegen.InputEvaluationException
+import org.apache.spark.TaskContext
+import org.apache.spark.sql.hypercube.SparkSchedulerState
+
+/**
+ * Where the rows of one input of a single cell are charged.
+ *
+ * @param execution the SQL query that began the join, if one did
+ * @param mayBeLost whether an executor keeps what it has fetched, so that it can make a discarded output again
+ * @param input tells the cell's inputs apart
+ * @param rows how many one fetch brings
+ */
+final case class CellAccount(ledger: Int, execution: Option[String], mayBeLost: Boolean, input: Int, rows: Long) {
+
+  /** Ends the task if the cell's last affordable fetch had better go to another executor. */
+  def declineIfUnsafe(task: TaskContext): Unit =
+    askOrDecline(task, DriverRequest.PlaceCell(TaskPlace.of(task), JoinTask.reader(task, execution)))
+
+  /**
+   * The blocks that this executor has kept, or else those of a fetch, which is charged first. If the cell cannot afford
+   * that, the task is ended in favour of an executor that has the blocks, or fails if there is none.
+   */
+  def keptOr(task: TaskContext)(fetch: => Seq[TileBlock]): Seq[TileBlock] = {
+    val runtime = ExecutorRuntime.here
+    val place = TaskPlace.of(task)
+    val reader = JoinTask.reader(task, execution)
+    val store = Option.when(mayBeLost)(runtime.round(ledger).cellInputs)
+    val kept = store.flatMap(_.get(input))
+    if (kept.isEmpty) askOrDecline(task, DriverRequest.ChargeSurvivors(place, input, rows, reader))
+    // A task's own error is likely to come again, so it gets only the attempts that the estimate pays for.
+    task.addTaskFailureListener { (_: TaskContext, cause: Throwable) =>
+      if (!SparkSchedulerState.isBlameless(cause)) {
+        store.foreach(_.remove(input))
+        val isInTheData = InputEvaluationException.unapply(cause)
+        val failed = DriverRequest.CellFailed(place.executor, reader, MessageSerializer.write(cause), isInTheData)
+        Try(runtime.ask[Any](ledger, failed))
+      }
+      ()
+    }
+    kept.getOrElse {
+      val blocks = fetch
+      val keeper = Option.when(store.exists(_.put(input, blocks)))(place.executor)
+      runtime.ask[Any](ledger, DriverRequest.CellFetched(input, blocks.map(_.header.length.toLong).sum, keeper))
+      blocks
+    }
+  }
+
+  private def askOrDecline(task: TaskContext, request: DriverRequest): Unit =
+    if (!ExecutorRuntime.here.ask[Boolean](ledger, request)) SparkSchedulerState.decline(task)
+}
+
+object CellAccount {
+
+  /** Stands for all the small tables that the cell's task reads whole. */
+  val UnreducedInput: Int = -1
+}
