@@ -69,10 +69,12 @@ private object ExplainCube extends SparkStrategy {
       conf: HypercubeConf,
       optimised: LogicalPlan,
       scans: Seq[ScanEstimate]): QueryEstimate = {
+    val lastRound = PreparedJoins.lastRound(optimised)
     def dryRun(block: MultiJoin) = QueryScopes.of(session.sparkContext).apart { scope =>
+      val own = conf.copy(hasFullReserve = block.round < lastRound)
       block match {
-        case reduced: ReducedJoin => reduced.dryRun(session, scope, conf)
-        case _ => new MultiwayJoinExecution(session, scope, block, conf, new JoinProgress(block.round)).dryRun()
+        case reduced: ReducedJoin => reduced.dryRun(session, scope, own)
+        case _ => new MultiwayJoinExecution(session, scope, block, own, new JoinProgress(block.round)).dryRun()
       }
     }
     val blocks = Seq.newBuilder[JoinEstimate]

@@ -7,11 +7,19 @@ import scala.collection.mutable
 import hypercube.spark.batch.{QueryReducer, ReducedJoin, SingleCellBlock}
 import hypercube.spark.codegen.InputEvaluationException
 import hypercube.spark.driver.{BroadcastExecution, HypercubeSettings, JoinProgress, MultiwayJoinExecution}
-import hypercube.spark.recognise.{BroadcastBlock, BroadcastJoins, CubeJoin, JoinBlock, MultiJoin, Repeatability}
+import hypercube.spark.recognise.{
+  BroadcastBlock,
+  BroadcastJoins,
+  CubeJoin,
+  FlattenedJoins,
+  JoinBlock,
+  MultiJoin,
+  Repeatability
+}
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, UnionLoop}
+import org.apache.spark.sql.catalyst.plans.logical.{DeserializeToObject, LogicalPlan, UnionLoop}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{QueryExecution, SQLExecution}
 
@@ -25,7 +33,16 @@ private final class PreparedJoins(plan: LogicalPlan) {
   private val preparing = new ReentrantLock
   private val prepared = mutable.Map.empty[MultiJoin, PreparedJoins.Prepared]
 
+  private val lastRound = PreparedJoins.lastRound(plan)
+  private val isReadAsRdd = plan.isInstanceOf[DeserializeToObject]
+
   private var unprepared = PreparedJoins.preparable(plan, PreparedJoins.asPlanned)
+
+  /**
+   * A program may read all of an RDD's partitions in one task, whose loss costs every row. An early block's output is
+   * needed until the later blocks end, and so may meet one loss after another.
+   */
+  private def needsFullReserve(block: MultiJoin): Boolean = isReadAsRdd || block.round < lastRound
 
   /** Gives the blocks that this call has prepared, each with the plan that will run instead, if one will. */
   private def prepareAll(session: SparkSession, scope: QueryScope): Map[AnyRef, Option[LogicalPlan]] = locked {
@@ -33,7 +50,7 @@ private final class PreparedJoins(plan: LogicalPlan) {
     while (unprepared.nonEmpty) {
       unprepared.head match {
         case cube: CubeJoin =>
-          prepared(cube.block) = PreparedJoins.prepare(session, scope, cube)
+          prepared(cube.block) = PreparedJoins.prepare(session, scope, cube, needsFullReserve(cube.block))
           estimated += cube.block -> prepared(cube.block).left.toOption.map(_.optimizedPlan)
         case joins: BroadcastJoins =>
           PreparedJoins.announce(session, joins.block)
@@ -102,8 +119,12 @@ private object PreparedJoins {
   def output(session: SparkSession, cube: CubeJoin): RDD[InternalRow] =
     QueryScopes.of(session.sparkContext).inQuery { scope =>
       FirstEstimates.await(session)
-      val prepared = ofThisQuery(session).flatMap(_.take(session, scope, cube.block))
-      prepared.getOrElse(prepare(session, scope, cube)).fold(_.executedPlan.execute(), _())
+      // Outside a query, a program has asked for the plan's RDD.
+      val query = ofThisQuery(session)
+      val prepared = query.flatMap(_.take(session, scope, cube.block))
+      prepared
+        .getOrElse(prepare(session, scope, cube, query.forall(_.needsFullReserve(cube.block))))
+        .fold(_.executedPlan.execute(), _())
     }
 
   /**
@@ -131,6 +152,9 @@ private object PreparedJoins {
     run
   }
 
+  /** The round of the plan's last block. */
+  def lastRound(plan: LogicalPlan): Int = blocksOf(plan).map(FlattenedJoins.rounds).maxOption.getOrElse(0)
+
   private def blocksOf(plan: LogicalPlan): Seq[JoinBlock] = plan.collectWithSubqueries { case joins: JoinBlock =>
     joins
   }
@@ -148,8 +172,10 @@ private object PreparedJoins {
     synchronized(byQuery.getOrElseUpdate(query, new PreparedJoins(plan)))
   }
 
-  private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin): Prepared = {
-    val conf = HypercubeSettings.tuning(session.sessionState.conf).copy(isInBatch = QueryReducer.isInBatch(session))
+  private def prepare(session: SparkSession, scope: QueryScope, cube: CubeJoin, hasFullReserve: Boolean): Prepared = {
+    val conf = HypercubeSettings
+      .tuning(session.sessionState.conf)
+      .copy(isInBatch = QueryReducer.isInBatch(session), hasFullReserve = hasFullReserve)
     val listener = QueryStatsRegistry.listener(session)
     val progress = new JoinProgress(cube.block.round)
     val fallback = new InputErrorFallback(scope)

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.report.QueryReport;
 import hypercube.spark.batch.SingleCellJoinRdd;
 import hypercube.spark.executor.DriverRequest;
 import hypercube.spark.executor.TaskPlace;
@@ -221,6 +222,29 @@ class ChangingExecutorsTest {
         }
     }
 
+    /** The program may read every partition in one task, and lose that just before it ends. */
+    @Test
+    void aJoinThatIsReadAsAnRddCanAffordToFetchEveryRowTwice() {
+        spark.conf().set("spark.hypercube.workers", 12);
+        var sql = "SELECT a.id FROM range(30000) a JOIN range(30000) b ON a.id = b.id + 1";
+        try (var watch = Hypercube.watch(spark, estimate -> {})) {
+            assertEquals(29_999, spark.sql(sql).javaRDD().coalesce(1).count());
+            assertTrue(hasFullReserve(watch.report(), 0), watch.report()::toString);
+        }
+    }
+
+    @Test
+    void anEarlyBlockCanAffordToFetchEveryRowTwice() {
+        spark.conf().set("spark.hypercube.workers", 12);
+        var early = "SELECT a.id FROM range(30000) a JOIN range(30000) b ON a.id = b.id + 1";
+        var sql = "SELECT count(*) FROM (%s GROUP BY a.id) e JOIN range(30000) c ON c.id = e.id".formatted(early);
+        var report = Outcome.of(spark, sql)
+                .assertAnswer(new Answer(List.of("29999")))
+                .report();
+        assertTrue(hasFullReserve(report, 0), report::toString);
+        assertEquals(Hypercube.explain(spark.sql(sql)).rows(), report.estimate().rows());
+    }
+
     @Test
     void rowsThatCannotBeComputedAgainWaitForABusyPeer() {
         var rows = JavaSparkContext.fromSparkContext(spark.sparkContext())
@@ -329,6 +353,13 @@ class ChangingExecutorsTest {
             spark.sql(sql.formatted("fails_twice")).collectAsList();
             Eventually.holds("they are counted", () -> watch.report().networkBytes() > 1.25 * calm);
         }
+    }
+
+    private static boolean hasFullReserve(QueryReport report, int block) {
+        long planned = report.blocks().get(block).cellRows().stream()
+                .mapToLong(rows -> rows)
+                .sum();
+        return 1.5 * report.estimate().blocks().get(block).rows() >= 2 * planned;
     }
 
     /** Computes the only partition, and says where. */

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 /** Puts a block's estimate together from its statistics, its plan and its mappers' counts. */
 public final class EstimateBuilder {
     private static final String RESERVE_NOTE =
-            "Losing one executor may cost over half of the rows, so the estimate has %,d in reserve.";
+            "Losing executors may cost over half of the rows, so the estimate has %,d in reserve.";
 
     private final StatisticsCollector collector;
     private final JoinQuery query;

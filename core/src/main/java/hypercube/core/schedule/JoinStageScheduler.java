@@ -93,8 +93,9 @@ public final class JoinStageScheduler {
                 ? new ShuffleAccounting(
                         groups.owedRows(),
                         ExposureLimit.unavoidableExposure(groups, executors, partitions.size()),
-                        options.breakableShare())
-                : new ShuffleAccounting(groups.owedRows(), 0, 0);
+                        options.breakableShare(),
+                        options.hasFullReserve())
+                : new ShuffleAccounting(groups.owedRows(), 0, 0, false);
         this.budget = new RetryBudget(accounting, groups, partitions, membership);
         this.speculation = new SpeculationPolicy(cluster, budget);
         this.events = new JoinEventLog(cluster);
@@ -105,7 +106,7 @@ public final class JoinStageScheduler {
         return partitions.size();
     }
 
-    /** Exactly the rows that the cells fetch if nothing fails, plus a reserve on a very small cluster. */
+    /** Exactly the rows that the cells fetch if nothing fails, plus any reserve. */
     public long estimatedRows() {
         return accounting.estimate();
     }
@@ -229,7 +230,7 @@ public final class JoinStageScheduler {
 
     /** Charges rows that are fetched a second time because they arrived damaged. False if that cannot be afforded. */
     public synchronized boolean refetch(String executor, long rows, long bytes) {
-        if (rows > budget.rows()) {
+        if (rows > budget.rows() + accounting.extraRows()) {
             return false;
         }
         accounting.charge(executor, rows, bytes);

@@ -18,9 +18,12 @@ record RetryBudget(
     /** Cutting a cell for a handful of survivors fetches it about this many more times. */
     private static final int SHARING_COPIES = 3;
 
-    /** The rows that may be fetched beyond those which the waiting groups need. */
+    /**
+     * The rows that may be fetched beyond those which the waiting groups need. What a full reserve adds is left out, so
+     * that it is spent only where the join would otherwise fail.
+     */
     long rows() {
-        return accounting.left() - groups.owedRows();
+        return accounting.left() - groups.owedRows() - accounting.extraRows();
     }
 
     /** What is left if each partition that was committed on a lost executor fetches its groups for itself. */
@@ -31,7 +34,7 @@ record RetryBudget(
     /** The rows that may still be fetched merely to finish sooner. */
     long spare() {
         double spare = membership.hasLost() ? SPARE_AFTER_LOSS : SPARE;
-        return (long) ((1 + spare) * accounting.estimate()) - accounting.rows() - groups.owedRows();
+        return (long) ((1 + spare) * accounting.leastEstimate()) - accounting.rows() - groups.owedRows();
     }
 
     /** The rows that can be spent while enough remain to recover from the loss of any one executor. */

@@ -7,5 +7,7 @@ package hypercube.core.schedule;
  * @param machines how many the grid was laid out for
  * @param breakableShare how much of a group comes from one executor, if that takes long enough for its loss to break
  *     the fetch off. What had come is then fetched again
+ * @param hasFullReserve whether the estimate must pay for fetching every row twice, however well the cells are spread
  */
-public record SchedulingOptions(int slicesPerCell, int slots, int machines, double breakableShare) {}
+public record SchedulingOptions(
+        int slicesPerCell, int slots, int machines, double breakableShare, boolean hasFullReserve) {}

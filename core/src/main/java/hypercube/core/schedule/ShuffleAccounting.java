@@ -16,6 +16,7 @@ final class ShuffleAccounting {
     private final long plannedRows;
     private final double breakableShare;
     private final long estimate;
+    private final long leastEstimate;
     private final Map<String, Long> byExecutor = new HashMap<>();
     private long limit;
     private long rows;
@@ -23,18 +24,30 @@ final class ShuffleAccounting {
 
     /**
      * The estimate is the planned rows, unless losing one executor may cost over half of them. Then it includes a
-     * reserve, so that the promise also covers that loss.
+     * reserve, so that the promise also covers that loss. A full reserve covers fetching every row twice.
      */
-    ShuffleAccounting(long plannedRows, long unavoidableExposure, double breakableShare) {
+    ShuffleAccounting(long plannedRows, long unavoidableExposure, double breakableShare, boolean hasFullReserve) {
         this.plannedRows = plannedRows;
         this.breakableShare = breakableShare;
         long withLoss = plannedRows + costOfLosing(unavoidableExposure, plannedRows);
-        this.estimate = Math.max(plannedRows, (long) Math.ceil(withLoss / PROMISE));
+        this.leastEstimate = Math.max(plannedRows, (long) Math.ceil(withLoss / PROMISE));
+        this.estimate =
+                hasFullReserve ? Math.max(leastEstimate, (long) Math.ceil(2 * plannedRows / PROMISE)) : leastEstimate;
         this.limit = (long) (PROMISE * estimate);
     }
 
     long estimate() {
         return estimate;
+    }
+
+    /** The estimate without what a full reserve has added. */
+    long leastEstimate() {
+        return leastEstimate;
+    }
+
+    /** What a full reserve has added to the limit. */
+    long extraRows() {
+        return (long) (PROMISE * estimate) - (long) (PROMISE * leastEstimate);
     }
 
     long rows() {

@@ -2,6 +2,7 @@ package hypercube.core.schedule;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.tile.WordHash;
 import java.util.List;
@@ -53,18 +54,38 @@ class OneLostMachineTest {
         assertFalse(host.exhausted, "The retry budget is exhausted");
     }
 
+    /**
+     * An early block's output is needed for as long as the chain runs, so it may meet one loss after another. That is not
+     * always covered, since the second machine may have redone the first one's work and so hold nearly all the rows.
+     */
+    @Test
+    void anEarlyBlockMostlySurvivesASecondLoss() {
+        List<Integer> exhausted = exhausted(Simulation.Start.EARLY, host -> {
+            host.run();
+            host.loseFinished();
+            assertFalse(host.exhausted, "One loss has exhausted the retry budget");
+            host.loseFinished();
+        });
+        assertTrue(exhausted.size() < ROUNDS / 5, exhausted.size() + " rounds exhausted their retry budget");
+    }
+
     private static void assertNoneIsExhausted(Consumer<Simulation> round) {
-        List<Integer> exhausted = IntStream.range(0, ROUNDS)
+        assertEquals(
+                List.of(),
+                exhausted(Simulation.Start.PLAIN, round),
+                "The rounds with these seeds exhausted their retry budget");
+    }
+
+    private static List<Integer> exhausted(Simulation.Start start, Consumer<Simulation> round) {
+        return IntStream.range(0, ROUNDS)
                 .parallel()
                 .filter(seed -> {
                     var random = new Random(WordHash.route(seed));
-                    var host = new Simulation(
-                            SHUFFLES.get(seed % SHUFFLES.size()), WORK_MILLIS, random, Simulation.Start.PLAIN);
+                    var host = new Simulation(SHUFFLES.get(seed % SHUFFLES.size()), WORK_MILLIS, random, start);
                     round.accept(host);
                     return host.exhausted;
                 })
                 .boxed()
                 .toList();
-        assertEquals(List.of(), exhausted, "The rounds with these seeds exhausted their retry budget");
     }
 }

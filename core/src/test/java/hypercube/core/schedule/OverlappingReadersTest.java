@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import hypercube.core.join.PartRange;
 import hypercube.core.shuffle.Slice;
 import hypercube.core.tile.WordHash;
-import hypercube.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -55,10 +54,14 @@ class OverlappingReadersTest {
         long now;
 
         Host(Shuffle shuffle, int seed, boolean lingers) {
+            this(shuffle, seed, lingers, false);
+        }
+
+        Host(Shuffle shuffle, int seed, boolean lingers, boolean hasFullReserve) {
             this.random = new Random(WordHash.route(seed));
             this.lingers = lingers;
             IntStream.range(0, 3).forEach(i -> machines.add(new Machine("m" + i, 2, 1)));
-            var options = new SchedulingOptions(1 << random.nextInt(4), 3 + random.nextInt(3), 3, 0);
+            var options = new SchedulingOptions(1 << random.nextInt(4), 3 + random.nextInt(3), 3, 0, hasFullReserve);
             this.scheduler = new JoinStageScheduler(shuffle.plan(), shuffle.totals(), options, this);
         }
 
@@ -190,7 +193,6 @@ class OverlappingReadersTest {
 
     /** Under an RDD's {@code coalesce(1)}, one task reads every partition. Its executor is lost just before it ends. */
     @Test
-    @KnownIssue(name = "coalesced-rdd-exhausted", failsWith = "The retry budget is exhausted")
     void oneTaskMayReadAllPartitionsAndBeLost() {
         var host = new Host(
                 SHUFFLES.stream()
@@ -198,7 +200,8 @@ class OverlappingReadersTest {
                         .findFirst()
                         .orElseThrow(),
                 0,
-                false);
+                false,
+                true);
         for (long task = 0; task < 2; task++) {
             Machine machine = host.machines.get(0);
             for (int partition = 0; partition < host.scheduler.partitions(); partition++) {

@@ -34,7 +34,9 @@ final class Simulation implements JoinStageScheduler.ClusterView {
         /** The host counted its slots when it had two machines at most. */
         WITH_LATE_MACHINES,
         /** A lost machine's map outputs break off the fetches that are under way. */
-        WITH_LONG_FETCHES
+        WITH_LONG_FETCHES,
+        /** A later block reads its output. */
+        EARLY
     }
 
     private record Event(long millis, long serial, Runnable action) {}
@@ -96,7 +98,11 @@ final class Simulation implements JoinStageScheduler.ClusterView {
                 random.nextBoolean() ? count * cores : Math.max(fewestPartitions, random.nextInt(count * cores));
         int counted = start == Start.WITH_LATE_MACHINES ? Math.min(2, count) : count;
         var options = new SchedulingOptions(
-                1 << random.nextInt(5), Math.min(partitions, counted * cores), counted, breakableShare());
+                1 << random.nextInt(5),
+                Math.min(partitions, counted * cores),
+                counted,
+                breakableShare(),
+                start == Start.EARLY);
         this.scheduler = new JoinStageScheduler(shuffle.plan(), shuffle.totals(), options, this);
         long work =
                 shuffle.plan().grid().cells().stream().mapToLong(shuffle::work).sum();
@@ -201,6 +207,13 @@ final class Simulation implements JoinStageScheduler.ClusterView {
         if (random.nextBoolean()) {
             at(now + random.nextLong(millis), () -> lose(cutOff, false));
         }
+        run();
+    }
+
+    /** A machine is lost with its finished output, which a later block still needs. */
+    void loseFinished() {
+        events.clear();
+        lose(any(machines).orElseThrow(), false);
         run();
     }
 

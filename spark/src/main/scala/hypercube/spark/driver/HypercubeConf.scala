@@ -16,4 +16,5 @@ final case class HypercubeConf(
     cellBytes: Option[Long],
     blockRows: Int,
     slices: Option[Int],
-    isInBatch: Boolean = false)
+    isInBatch: Boolean = false,
+    hasFullReserve: Boolean = false)

@@ -37,7 +37,8 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
       math.max(1, slices),
       math.max(partitionCount, conf.slices.fold(1)(math.min(slots, _))),
       capacity.machines,
-      if (hasLongFetches) mappersShare else 0
+      if (hasLongFetches) mappersShare else 0,
+      conf.hasFullReserve
     )
     new JoinStageScheduler(plan, mapped.totals, options, new Room.Cluster(runtime, lingers, hasRunConcurrently))
   }
