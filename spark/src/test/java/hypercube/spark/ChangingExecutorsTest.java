@@ -7,17 +7,24 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryReport;
 import hypercube.spark.batch.SingleCellJoinRdd;
+import hypercube.spark.driver.JoinRdd;
+import hypercube.spark.executor.BreakableFetchLimit;
 import hypercube.spark.executor.DriverRequest;
+import hypercube.spark.executor.JoinTaskDescriptor;
+import hypercube.spark.executor.MapOutput;
+import hypercube.spark.executor.MapOutputLocations;
 import hypercube.spark.executor.TaskPlace;
 import hypercube.spark.fuzz.Snapshots;
 import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskCommitDenied;
 import org.apache.spark.TaskContext;
@@ -188,16 +195,40 @@ class ChangingExecutorsTest {
 
     /** Both large splits are best read on the same executor, whose loss would break off every cell's fetch. */
     @Test
-    @KnownIssue(name = "unequal-mappers-exhausted", failsWith = "One mapper's rows cannot be fetched twice")
-    void theEstimateCoversFetchingTheRowsOfOneMapperTwice() {
-        defineRowsOn(Collections.nCopies(2, Collections.min(executors.ids())));
+    void theEstimateCoversWhatCellsFetchFromOneMapperAtOnce() {
+        var heavy = Collections.min(executors.ids());
+        defineRowsOn(Collections.nCopies(2, heavy));
         spark.conf().set("spark.hypercube.workers", 12);
         var sql = """
-            SELECT count(*) FROM (SELECT n, rpad(n, 600, 'x') AS text FROM placed LATERAL VIEW explode(sequence(1, 49993 + id)) AS n) a
+            SELECT a.n FROM (SELECT n, rpad(n, 600, 'x') AS text FROM placed LATERAL VIEW explode(sequence(1, 49993 + id)) AS n) a
             JOIN range(0, 50000, 1, 3) b ON b.id = a.n - 1 AND substr(a.text, int(b.id % 100) + 1, 1) != ''""";
-        var outcome = Outcome.of(spark, sql).assertAnswer(new Answer(List.of("100000")));
-        double retryBudget = 1.5 * outcome.figure("estimated_rows") - outcome.figure("shuffled_rows");
-        assertTrue(retryBudget >= 100_000, "One mapper's rows cannot be fetched twice");
+        try (var query = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {})) {
+            var execution = spark.sql(sql).queryExecution();
+            SQLExecution.withNewExecutionId(execution, Option.empty(), () -> {
+                var join = RepeatedLossesTest.find(JoinRdd.class, execution.toRdd());
+                var located = (MapOutputLocations)
+                        join.handler().answer(new DriverRequest.Locate(-1, -1, Map$.MODULE$.empty(), new BitSet()));
+                var descriptor = (JoinTaskDescriptor) join.handler().answer(DriverRequest.Descriptor$.MODULE$);
+                var limit = new BreakableFetchLimit(descriptor.breakableRows(), null);
+                var outputs = Stream.of(located.outputs().get())
+                        .filter(output -> output.server().executor().equals(heavy));
+                long atOnce = outputs.filter(output -> output.segments().length > 1 && limit.tryBegin(output))
+                        .mapToLong(MapOutput::rows)
+                        .sum();
+                assertEquals(100_000, join.count());
+
+                var report = watch.report();
+                long planned = report.blocks().get(0).cellRows().stream()
+                        .mapToLong(rows -> rows)
+                        .sum();
+                double costOfLoss = planned / 3.0 + atOnce * 2 / 3.0;
+                assertTrue(
+                        planned + costOfLoss <= 1.5 * report.estimate().blockRows(),
+                        "One mapper's rows cannot be fetched twice");
+                return atOnce;
+            });
+        }
     }
 
     /** An executor that is cut off has the cell's output discarded, time and again. The cell is then lost with one that made it. */

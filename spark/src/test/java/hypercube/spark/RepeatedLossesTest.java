@@ -166,6 +166,22 @@ class RepeatedLossesTest {
         assertEquals(first.rows(), report.shuffledRows());
     }
 
+    /** A fetch that breaks off may waste a whole output, and the estimate has a reserve for only one split. */
+    @Test
+    void largeSplitsShareNoMapOutput() {
+        spark.conf().set("spark.hypercube.workers", 4);
+        var sql = """
+            SELECT a.text FROM (SELECT id, rpad(id, 600, 'x') AS text FROM range(0, 48000, 1, 24)) a
+            JOIN range(48000) b ON b.id = a.id AND substr(a.text, int(b.id % 100) + 1, 1) != ''""";
+        try (var query = Hypercube.scope(spark)) {
+            var handler =
+                    find(JoinRdd.class, spark.sql(sql).queryExecution().toRdd()).handler();
+            var known = (MapOutputLocations)
+                    handler.answer(new DriverRequest.Locate(-1, -1, Map$.MODULE$.empty(), new BitSet()));
+            assertTrue(known.outputs().get().length >= 24, "Some large splits share an output");
+        }
+    }
+
     /** One task would otherwise fetch every cell, and its loss would cost them all. */
     @Test
     void aCoalesceDoesNotGatherTheCells() {

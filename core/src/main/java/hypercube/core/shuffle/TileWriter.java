@@ -35,6 +35,7 @@ public final class TileWriter {
     private final TileBlockWriter blocks = new TileBlockWriter();
     private final List<Packed> packed = new ArrayList<>();
     private long packedBytes;
+    private long bytes;
     private long digest;
 
     private int[] tiles = new int[64];
@@ -45,6 +46,7 @@ public final class TileWriter {
     private int routed;
     private long splitRows;
     private long largestSplitRows;
+    private long largestSplitBytes;
 
     public TileWriter(
             TileRouting routing, int blockRows, int segmentBytes, Supplier<Path> scratchFile, Segments segments) {
@@ -66,6 +68,7 @@ public final class TileWriter {
                 .toList();
         digest = 0;
         splitRows = 0;
+        long bytesBefore = bytes;
         try {
             chunks.forEachRemaining(chunk -> {
                 for (int index = 0; index < groups.size(); index++) {
@@ -85,12 +88,22 @@ public final class TileWriter {
             routers.forEach(RowRouter::close);
         }
         largestSplitRows = Math.max(largestSplitRows, splitRows);
+        largestSplitBytes = Math.max(largestSplitBytes, bytes - bytesBefore);
         return digest;
     }
 
     /** The most rows that one split has put into the tiles. */
     public long largestSplitRows() {
         return largestSplitRows;
+    }
+
+    public long largestSplitBytes() {
+        return largestSplitBytes;
+    }
+
+    /** What has been packed so far. */
+    public long bytes() {
+        return bytes;
     }
 
     public TileTotals finish() {
@@ -149,6 +162,7 @@ public final class TileWriter {
         digest += WordHash.route(tile) * weight;
         packed.add(new Packed(tile, block));
         packedBytes += block.length;
+        bytes += block.length;
         if (packedBytes >= segmentBytes) {
             flush();
         }

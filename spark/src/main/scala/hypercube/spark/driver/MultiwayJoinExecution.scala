@@ -50,6 +50,7 @@ private[spark] final class MultiwayJoinExecution(
       val plan: GridPlan,
       val pass: MapPass,
       val mapped: MapPassResult,
+      val breakableRows: Long,
       val joinScheduler: JoinStageScheduler)
 
   private lazy val statistics = {
@@ -127,13 +128,15 @@ private[spark] final class MultiwayJoinExecution(
     if (planned.plan.isEmpty) progress.estimated(planned.estimates.empty, None)
     planned.plan.map { plan =>
       progress.enter("map")
-      val pass = MapPass(plan.grid.routing, conf.blockRows, dryRun = ticket.isEmpty)
+      val outputBytes =
+        (plan.tileBytes / MultiwayJoinExecution.MostExtraOutputs).max(MultiwayJoinExecution.LeastOutputBytes)
+      val pass = MapPass(plan.grid.routing, conf.blockRows, outputBytes, dryRun = ticket.isEmpty)
       val mapped = if (pass.dryRun) inputs.run(pass).get else write(pass, plan, planned.capacity)
       val joinScheduler = room.place(plan, mapped, planned.capacity, () => ticket.exists(_.hasRunConcurrently))
       val estimate = planned.estimates.of(plan, mapped.totals, joinScheduler.cellRows, joinScheduler.estimatedRows)
       progress.spreadOver(planned.capacity.machines)
       progress.estimated(estimate, Some(JoinLedger.of(joinScheduler)))
-      new Ready(plan, pass, mapped, joinScheduler)
+      new Ready(plan, pass, mapped, room.breakableRows(mapped, planned.capacity), joinScheduler)
     }
   }
 
@@ -178,6 +181,7 @@ private[spark] final class MultiwayJoinExecution(
       totals,
       inputs.scan.getNumPartitions,
       ready.mapped.bytes,
+      ready.breakableRows,
       conf.cellBytes.getOrElse(Long.MaxValue),
       conf.blockRows,
       room.capacity.cores,
@@ -204,6 +208,10 @@ private object MultiwayJoinExecution {
 
   /** A shorter task holds nobody up, and would gain less from more threads than they cost. */
   private val AloneFor = 1.second
+
+  /** Ending an output early costs a file, and a request from each cell. So it is done only about this often. */
+  private val MostExtraOutputs = 256
+  private val LeastOutputBytes = 1L << 20
 
   /** Heavy keys, masks and the headers of small blocks are not in the forecast. */
   private val ForecastMargin = 2

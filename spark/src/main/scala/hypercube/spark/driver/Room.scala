@@ -32,7 +32,8 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
     val lingers = capacity.machines > 1 && worthwhile > 4 * slots
     val rows = mapped.totals.rows.values.sum
     val mappersShare = math.max(1.0 / capacity.machines, mapped.largestSplitRows.toDouble / rows.max(1))
-    val hasLongFetches = mappersShare * rows > Room.AtOnceRows || mappersShare * mapped.bytes > Room.AtOnceBytes
+    val mappersBytes = math.max(mappersShare * mapped.bytes, mapped.largestSplitBytes.toDouble)
+    val hasLongFetches = mappersShare * rows > Room.AtOnceRows || mappersBytes > Room.AtOnceBytes
     val options = new SchedulingOptions(
       math.max(1, slices),
       math.max(partitionCount, conf.slices.fold(1)(math.min(slots, _))),
@@ -42,6 +43,13 @@ private final class Room(runtime: DriverRuntime, conf: HypercubeConf) {
     )
     new JoinStageScheduler(plan, mapped.totals, options, new Room.Cluster(runtime, lingers, hasRunConcurrently))
   }
+
+  /**
+   * The rows of one mapper for whose broken fetches the estimate has a reserve. They do not depend on where the splits
+   * were mapped, so that `explain` can give the estimate.
+   */
+  def breakableRows(mapped: MapPassResult, capacity: ClusterCapacity): Long =
+    (mapped.totals.rows.values.sum / capacity.machines).max(mapped.largestSplitRows)
 
   /**
    * What cells may put on disk for each byte of the tiles. On a cluster they are all kept there, in case an output is

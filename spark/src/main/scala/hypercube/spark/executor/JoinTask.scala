@@ -22,6 +22,7 @@ import org.apache.spark.sql.hypercube.SparkSchedulerState
  *
  * @param execution the SQL query that began the round, if one did
  * @param mappedBytes of all the tiles
+ * @param breakableRows the most rows of one mapper's outputs that a cell may be fetching from at once
  * @param cellBytes the most memory that one cell may hold
  * @param cores how many tasks an executor can run at once
  * @param aloneFor how long a task runs before idle cores join for it
@@ -36,6 +37,7 @@ final case class JoinTaskDescriptor(
     totals: Option[GroupedOutput],
     splits: Int,
     mappedBytes: Long,
+    breakableRows: Long,
     cellBytes: Long,
     batchRows: Int,
     cores: Int,
@@ -118,7 +120,14 @@ final class JoinTask private (
         descriptor.schemas,
         runtime.memory.capped(descriptor.cellBytes.min(TrieIndex.MAX_BYTES)),
         () => runtime.storage.scratchFile())
-    new TileFetcher(buffer, runtime, round, descriptor.splits, manifest.bytes.toDouble / descriptor.mappedBytes)
+    val breakable = new BreakableFetchLimit(descriptor.breakableRows, round.server)
+    new TileFetcher(
+      buffer,
+      runtime,
+      round,
+      descriptor.splits,
+      manifest.bytes.toDouble / descriptor.mappedBytes,
+      breakable)
   }
 
   private def adoptSplit(): Unit = runtime

@@ -11,7 +11,13 @@ import org.apache.spark.{SparkEnv, TaskContext}
 import org.apache.spark.sql.hypercube.ShuffleServer
 
 /** What a mapper wrote for some splits. Of each run of tiles, a cell takes all or nothing. */
-final case class MapOutput(id: String, splits: Array[Int], server: ShuffleServer, segments: Array[Long], bytes: Long)
+final case class MapOutput(
+    id: String,
+    splits: Array[Int],
+    server: ShuffleServer,
+    segments: Array[Long],
+    rows: Long,
+    bytes: Long)
 
 /** A running task of Spark's. */
 final case class TaskPlace(executor: String, id: Long)

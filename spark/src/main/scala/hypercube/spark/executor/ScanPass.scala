@@ -65,14 +65,20 @@ final case class MapPassResult(
     totals: TileTotals,
     digests: Map[Int, Long],
     outputs: Seq[MapOutput],
-    largestSplitRows: Long) {
+    largestSplitRows: Long,
+    largestSplitBytes: Long) {
   def bytes: Long = totals.bytes.values.sum
 
   def bytesByExecutor: Map[String, Long] = outputs.groupMapReduce(_.server.executor)(_.bytes)(_ + _)
 }
 
-/** The map side. As a `dryRun` it packs the same tiles and throws them away, which makes an estimate exact. */
-final case class MapPass(routing: TileRouting, blockRows: Int, dryRun: Boolean) extends ScanPass[MapPassResult] {
+/**
+ * The map side. As a `dryRun` it packs the same tiles and throws them away, which makes an estimate exact.
+ *
+ * @param outputBytes an output of this size takes no further split, since a fetch that breaks off may waste all of it
+ */
+final case class MapPass(routing: TileRouting, blockRows: Int, outputBytes: Long, dryRun: Boolean)
+    extends ScanPass[MapPassResult] {
   override def atoms: Long = -1
 
   /** Three counts for each tile. */
@@ -82,8 +88,13 @@ final case class MapPass(routing: TileRouting, blockRows: Int, dryRun: Boolean) 
       scanTask: ScanTaskDescriptor,
       round: ExecutorJoinState,
       splits: Iterator[(Int, Iterator[InputChunk])]): MapPassResult =
-    round.buffers.lend(write(scanTask, round, splits, _))
+    round.buffers.lend { bufferBytes =>
+      var result = write(scanTask, round, splits, bufferBytes)
+      while (splits.hasNext) result = merge(result, write(scanTask, round, splits, bufferBytes))
+      result
+    }
 
+  /** Writes one output, and leaves the splits that it has no room for. */
   private def write(
       scanTask: ScanTaskDescriptor,
       round: ExecutorJoinState,
@@ -96,9 +107,11 @@ final case class MapPass(routing: TileRouting, blockRows: Int, dryRun: Boolean) 
       bufferBytes,
       () => round.scratchFile(),
       (tileBytes, blocks) => if (!dryRun) segments += round.writeSegment(tileBytes, blocks.asScala))
-    val digests = splits.map { case (split, chunks) =>
-      split -> writer.write(scanTask.sourceOf(split), split, chunks.asJava)
-    }.toMap
+    var digests = Map.empty[Int, Long]
+    while (writer.bytes < outputBytes && splits.hasNext) {
+      val (split, chunks) = splits.next()
+      digests += split -> writer.write(scanTask.sourceOf(split), split, chunks.asJava)
+    }
     val totals = writer.finish()
     val output =
       MapOutput(
@@ -106,8 +119,9 @@ final case class MapPass(routing: TileRouting, blockRows: Int, dryRun: Boolean) 
         digests.keys.toArray,
         round.server,
         segments.result(),
+        totals.rows.values.sum,
         totals.bytes.values.sum)
-    MapPassResult(totals, digests, Seq(output), writer.largestSplitRows)
+    MapPassResult(totals, digests, Seq(output), writer.largestSplitRows, writer.largestSplitBytes)
   }
 
   override def merge(left: MapPassResult, right: MapPassResult): MapPassResult =
@@ -115,5 +129,7 @@ final case class MapPass(routing: TileRouting, blockRows: Int, dryRun: Boolean) 
       left.totals.add(right.totals),
       left.digests ++ right.digests,
       left.outputs ++ right.outputs,
-      left.largestSplitRows.max(right.largestSplitRows))
+      left.largestSplitRows.max(right.largestSplitRows),
+      left.largestSplitBytes.max(right.largestSplitBytes)
+    )
 }

@@ -24,7 +24,8 @@ private final class TileFetcher(
     runtime: ExecutorRuntime,
     round: ExecutorJoinState,
     splits: Int,
-    shareOfBytes: Double) {
+    shareOfBytes: Double,
+    breakable: BreakableFetchLimit) {
   private val arrived = new BitSet
   private val underWay = new BitSet
 
@@ -51,6 +52,7 @@ private final class TileFetcher(
       finally
         synchronized {
           batch.flatMap(_.splits).foreach(underWay.clear(_))
+          batch.foreach(breakable.end)
           notifyAll()
         }
       buffer.consolidate()
@@ -98,17 +100,18 @@ private final class TileFetcher(
   private def takeBatch(bufferBytes: Int): Seq[MapOutput] = synchronized {
     val outputs = round.outputs
     var bytes = 0.0
-    val batch = outputs.indices.iterator
+    var batch = Vector.empty[MapOutput]
+    val wanted = outputs.indices.iterator
       .map(index => outputs((index + rotation) % outputs.length))
       .filter(output => !arrived.get(output.splits(0)) && !underWay.get(output.splits(0)))
-      .takeWhile { output =>
-        val room = bytes < bufferBytes
+    while (bytes < bufferBytes && batch.size < TileFetcher.BatchOutputs && wanted.hasNext) {
+      val output = wanted.next()
+      if (breakable.tryBegin(output)) {
+        batch :+= output
         // Local files are read by the caller, so threads had better take them one by one.
         bytes += output.bytes * shareOfBytes * (if (output.server == round.server) 16 else 1)
-        room
       }
-      .take(TileFetcher.BatchOutputs)
-      .toSeq
+    }
     batch.flatMap(_.splits).foreach(underWay.set(_))
     batch
   }
@@ -222,7 +225,11 @@ private final class TileFetcher(
       cause.foreach(why => round.locate(task.taskAttemptId(), Map(open.output.id -> why.toString), new BitSet))
       val bytes = broken.values.map(_.bytes).sum
       if (bytes > 0) {
-        val rows = math.ceil(bytes.toDouble * buffer.manifest.rows / buffer.manifest.bytes).toLong
+        // Rows differ in width, so only those of a damaged piece, whose headers cannot be trusted, are told by their bytes.
+        val headers = broken.values.toSeq.flatMap(_.blocks.asScala).map(_.header)
+        val damagedBytes = bytes - headers.map(_.length.toLong).sum
+        val rows = headers.map(_.rows.toLong).sum +
+          math.ceil(damagedBytes.toDouble * buffer.manifest.rows / buffer.manifest.bytes).toLong
         runtime.ask[Any](round.id, DriverRequest.Refetch(round.server.executor, rows, bytes))
       }
     }
