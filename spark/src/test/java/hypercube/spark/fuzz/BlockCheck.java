@@ -40,8 +40,8 @@ record BlockCheck(Engines engines, Query query) implements Check {
     }
 
     @Override
-    public Outcome run(SparkSession session) {
-        return Outcome.of(session, query.sql());
+    public Answer run(SparkSession session) {
+        return Answer.of(session.sql(query.sql()));
     }
 
     /** DuckDB means something else by the awkward types. */

@@ -1,5 +1,6 @@
 package hypercube.spark.fuzz;
 
+import hypercube.spark.Answer;
 import hypercube.spark.Outcome;
 import java.sql.SQLException;
 import java.util.List;
@@ -19,7 +20,7 @@ sealed interface Check permits BlockCheck, NestedCheck {
     /** Queries that differ in some constants, and may share a round with this one. */
     List<String> relatives(Dice dice);
 
-    Outcome run(SparkSession session);
+    Answer run(SparkSession session);
 
     /** Whether a bad row reaches a cast or a remainder when DuckDB follows the query's text. */
     boolean raisesInDuckDb() throws SQLException;

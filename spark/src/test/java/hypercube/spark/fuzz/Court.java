@@ -51,18 +51,13 @@ record Court(Engines engines) {
      */
     Verdict hear(Check check, BooleanSupplier metALoss) throws SQLException {
         Outcome outcome;
-        try {
-            outcome = check.run(engines.spark);
+        var watch = new EstimateWatch(engines.spark);
+        try (watch) {
+            outcome = new Outcome(check.run(engines.spark), watch.report());
         } catch (Exception | AssertionError | StackOverflowError error) {
-            return judgeError(check, error);
+            return watch.breach().isPresent() ? watch.breach().get() : judgeError(check, error);
         }
-        var estimate = outcome.report().estimate();
-        if (estimate.blockRows() > estimate.rows()) return new Failed("unsound first estimate", estimate.text());
-        if (outcome.report().otherRows() > 1.5 * (estimate.rows() + estimate.rowsAfterJoins())
-                && !(estimate.blocks().isEmpty() && estimate.fallbacks().isEmpty())) {
-            return new Failed(
-                    "rows outside the first estimate", outcome.report().otherRows() + " after " + estimate.text());
-        }
+        if (watch.breach().isPresent()) return watch.breach().get();
         try {
             var verdict = check.judge(outcome);
             if (verdict instanceof Agreed agreed && metALoss.getAsBoolean()) {

@@ -25,7 +25,7 @@ import org.apache.spark.sql.types.StructType;
  * plan can be wrong about limits and orders in the same way as ours, so its agreeing with us excuses nothing.
  */
 final class NestedCheck implements Check {
-    /** One in so many queries is explained as well as run. */
+    /** One in so many queries is explained as well as run, and as many are planned ahead. */
     private static final int EXPLAIN_PERIOD = 8;
 
     /** A draw that DuckDB rejects is dropped without a word, so the tally shows that each of these is still drawn. */
@@ -81,19 +81,19 @@ final class NestedCheck implements Check {
     }
 
     @Override
-    public Outcome run(SparkSession session) {
-        try (var watch = Hypercube.watch(session, estimate -> {})) {
-            var frame = session.sql(query.sql());
-            schema = frame.schema();
-            var answer = Answer.of(query.action().rows(frame, engines.newFolder()));
-            if (query.action() == Action.COLLECT) {
-                assertEquals(
-                        types(schema),
-                        types(frame.queryExecution().executedPlan().schema()),
-                        "the plan's columns");
-            }
-            return new Outcome(answer, watch.report());
+    public Answer run(SparkSession session) {
+        var frame = session.sql(query.sql());
+        schema = frame.schema();
+        if (query.action() == Action.COLLECT && Math.floorMod(query.sql().hashCode(), EXPLAIN_PERIOD) == 1) {
+            // Spark Connect plans a query before it begins the query's execution.
+            frame.queryExecution().executedPlan();
         }
+        var answer = Answer.of(query.action().rows(frame, engines.newFolder()));
+        if (query.action() == Action.COLLECT) {
+            assertEquals(
+                    types(schema), types(frame.queryExecution().executedPlan().schema()), "the plan's columns");
+        }
+        return answer;
     }
 
     @Override
@@ -135,6 +135,18 @@ final class NestedCheck implements Check {
             int blocks = outcome.report().estimate().blocks().size();
             if (!explained.isBound() && explained.blocks().size() < blocks) {
                 return new Failed("incomplete explanation", blocks + " blocks ran after\n" + explained.text());
+            }
+            // A layout may come or go between the two, and on a cluster so may an executor.
+            var report = outcome.report();
+            boolean isReduced =
+                    !explained.scans().isEmpty() || !report.estimate().scans().isEmpty();
+            long moved = report.shuffledRows() + report.otherRows();
+            if (explained.isBound()
+                    && !isReduced
+                    && !engines.isCluster()
+                    && (report.estimate().blockRows() > explained.rows()
+                            || moved > 1.5 * (explained.rows() + explained.rowsAfterJoins()))) {
+                return new Failed("unsound explanation", moved + " rows moved after\n" + explained.text());
             }
         }
         if (LayeredQueries.constructsOf(query.sql()).isEmpty()) {
