@@ -369,6 +369,24 @@ class ChangingExecutorsTest {
         assertTrue(reported > 100 * 8 * EXECUTORS && reported < 100 * 10_000, reported + " bytes are reported");
     }
 
+    /** Another attempt would fetch its split from the executor that has it, unseen. Here it would also succeed. */
+    @Test
+    void aPassIsNotTriedAgainAfterAnErrorInAKey() {
+        UDF1<Long, Long> failsOnce = id -> {
+            if (id == 0 && TaskContext.get() != null && TaskContext.get().attemptNumber() == 0) {
+                throw new IllegalStateException("This row has no key");
+            }
+            return id;
+        };
+        spark.udf().register("fails_once", failsOnce, DataTypes.LongType);
+        var outcome = Outcome.of(spark, """
+            SELECT count(*) FROM range(100) a JOIN range(1, 100) k ON k.id = a.id
+            JOIN range(100) c ON c.id = fails_once(a.id)""");
+
+        assertEquals(List.of("99"), outcome.answer().rows());
+        assertEquals(1, outcome.fallbacks().size(), "The pass was tried again");
+    }
+
     /** Each of the first two attempts at a task fails on its first group, by when it has fetched all its rows. */
     @Test
     void networkBytesCountWhatFailedTasksHadFetched() throws Exception {

@@ -11,7 +11,7 @@ import scala.util.Try
 import hypercube.core.query.JoinQuery
 import hypercube.core.stats.{AtomSketch, InputScanner, KeyFilter, StatisticsRequest}
 import hypercube.core.tile.ColumnarRows
-import hypercube.spark.codegen.SessionSettings
+import hypercube.spark.codegen.{InputEvaluationException, SessionSettings}
 import hypercube.spark.executor._
 import hypercube.spark.recognise.{FlattenedJoins, JoinSource, MultiJoin, Repeatability}
 import hypercube.spark.scope.{LeasedRdd, QueryScope, ScratchLease}
@@ -103,7 +103,10 @@ private final class InputPassRunner(
       mutable.SortedSet.from(sources.map(sourceScans).flatMap(r => r.firstSplit until r.firstSplit + r.splits))
     var result: Option[R] = None
     def accept(reply: Array[Byte]): Unit = {
-      val passResult = MessageSerializer.read[PassResult](reply)
+      val passResult = MessageSerializer.read[AnyRef](reply) match {
+        case error: InputEvaluationException => throw error
+        case done => done.asInstanceOf[PassResult]
+      }
       received += reply.length
       result = pass.mergeAll(result ++ passResult.result)
       missing --= passResult.splits
@@ -220,8 +223,11 @@ private object InputPassRunner {
       extends UnionRDD[ColumnarRows](context, scans)
       with LeasedRdd
 
+  /** An error in a key or a filter is the task's result. Spark would try again elsewhere, and fetch a stored split each time. */
   private def inTask(scanTask: Array[Byte]): (TaskContext, Iterator[ColumnarRows]) => Array[Byte] =
     (task, rows) =>
-      MessageSerializer.write(
-        ExecutorRuntime.here.run(MessageSerializer.read[ScanTaskDescriptor](scanTask), task.partitionId(), rows))
+      MessageSerializer.write {
+        try ExecutorRuntime.here.run(MessageSerializer.read[ScanTaskDescriptor](scanTask), task.partitionId(), rows)
+        catch { case error: InputEvaluationException => error }
+      }
 }
