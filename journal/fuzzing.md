@@ -380,3 +380,9 @@ Each was switched on alone, in local mode, until a query failed. All that were c
 
 The first two misses were the grammar's. It drew an empty hop again, and a NULL empties NOT IN; and it never tested a ROLLUP's keys for NULL. Both are drawn now.
 Two defects remain unnoticed. We think that a reduction hardly ever leaves a part of a group that then matters, but did not show it. `WitnessRulesTest` holds the guard against false errors.
+
+## Against the first estimate
+
+The fuzzers used to hold only a finished query, and only against its last figure. `EstimateWatch` now holds every query, failed ones too, against the first figure that it was told.
+No row may have moved by then, no later figure may be higher, and all the rows that move must stay within 1.5 times it and the bound for after the joins. An action of several SQL executions,
+such as a pivot that looks for its values, is allowed one first figure for each. In local mode, a bound that `explain` gives for an unreduced query is held against the rows too.
