@@ -69,6 +69,17 @@ class BoundedWorkTest {
     }
 
     @Test
+    @KnownIssue(name = "limit-waits-for-an-earlier-block", failsWith = "pairs were computed for three rows")
+    void aLimitStopsABlockThatFeedsAnother() {
+        EVALUATIONS.set(0);
+        var first = spark.sql("""
+            SELECT a.id, b.id, p.dst, q.dst FROM t a JOIN t b ON b.currency = a.currency AND counted(a.id + b.id) >= 0
+            LEFT JOIN t p ON p.id = a.src JOIN t q ON q.id = b.src LIMIT 3""");
+        assertEquals(3, first.collectAsList().size());
+        assertTrue(EVALUATIONS.get() < ROWS * ROWS / 3, EVALUATIONS + " pairs were computed for three rows");
+    }
+
+    @Test
     void aRingWithSuchAnEqualityStaysOneRound() {
         var sql = """
             SELECT count(*) FROM t a JOIN t b ON b.src = a.dst
