@@ -278,6 +278,12 @@ class LoadedFilesTest {
     }
 
     @Test
+    void aColumnThatIsNamedLikeAnothersFieldIsRefused() {
+        Path file = it.parquet("SELECT 1 AS `a.b`, named_struct('b', 2) AS a");
+        assertFails(UNSUPPORTED_INPUT, "a.b", () -> it.replace("t=" + file));
+    }
+
+    @Test
     void theColumnThatSparksReaderOverwritesIsRefused() {
         Path parquet = it.parquet("SELECT 10L AS _tmp_metadata_row_index");
         for (Path file : List.of(parquet, it.csv("_tmp_metadata_row_index\n10\n"))) {

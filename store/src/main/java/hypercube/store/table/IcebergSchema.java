@@ -4,7 +4,10 @@ import static org.apache.spark.sql.types.DataTypes.BinaryType;
 import static org.apache.spark.sql.types.DataTypes.IntegerType;
 import static org.apache.spark.sql.types.DataTypes.LongType;
 
+import hypercube.store.error.CodedException;
+import hypercube.store.error.ErrorCode;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.spark.SparkSchemaUtil;
 import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
@@ -22,7 +25,14 @@ final class IcebergSchema {
     private IcebergSchema() {}
 
     static Schema of(StructType schema) {
-        return SparkSchemaUtil.convert((StructType) stored(schema));
+        try {
+            return SparkSchemaUtil.convert((StructType) stored(schema));
+        } catch (ValidationException ambiguous) {
+            throw new CodedException(
+                    ErrorCode.UNSUPPORTED_INPUT,
+                    "A table cannot have these columns, so rename one. " + ambiguous.getMessage(),
+                    ambiguous);
+        }
     }
 
     private static DataType stored(DataType type) {
