@@ -36,6 +36,7 @@ def test_the_estimate_comes_before_and_the_report_after(gateway, ann):
     started, ended = [line for line in gateway.audit() if line.get("id") == report["id"]]
     assert (started["user"], started["version"], started["text"]) == ("ann", 1, TRIANGLES)
     assert ended["status"] == "complete"
+    assert ended["first_estimated_rows"] == estimate["estimated_rows"]
     assert 'hypercube_queries_total{action="query",outcome="COMPLETE"}' in gateway.page("metrics")
 
 

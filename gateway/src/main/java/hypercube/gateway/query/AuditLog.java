@@ -104,6 +104,7 @@ public final class AuditLog {
         QuerySubmission request = query.request();
         var details = details(query);
         details.put("seconds", query.elapsed().toMillis() / 1e3);
+        details.put("first_estimated_rows", query.firstEstimatedRows());
         details.put("estimated_rows", query.report().estimate().rows());
         details.put("shuffled_rows", query.report().shuffledRows());
         query.failure()

@@ -65,6 +65,7 @@ public final class TrackedQuery {
     private volatile StageProgress stageProgress;
     private volatile QueryReport report = NO_JOIN;
     private volatile QueryEstimate estimate;
+    private volatile long firstEstimatedRows;
     private volatile CodedFailure failure;
     private volatile boolean isOfNight;
 
@@ -239,8 +240,16 @@ public final class TrackedQuery {
         queued = elapsed();
     }
 
+    /** The figure as it was when it was first told, or 0 if none was. */
+    long firstEstimatedRows() {
+        return firstEstimatedRows;
+    }
+
     /** Hears from the engine before a block's rows move. Throwing keeps them where they are. */
     synchronized void estimated(QueryEstimate soFar) {
+        if (estimate == null) {
+            firstEstimatedRows = soFar.rows();
+        }
         // Blocks side by side are announced by threads of their own, so an earlier estimate may arrive later.
         if (estimate == null || soFar.blocks().size() >= estimate.blocks().size()) {
             estimate = soFar;
