@@ -29,6 +29,7 @@ public final class NameNodeDaemon implements Daemon {
     private final NodeStatusClient statusClient;
     private final Path folder;
     private final NameNodeImages images;
+    private final MissingCopies missing;
     private volatile boolean founding;
     private SafeModeTimeout safeMode;
 
@@ -37,6 +38,7 @@ public final class NameNodeDaemon implements Daemon {
         this.statusClient = statusClient;
         this.folder = context.folders().of(DaemonRole.NAMENODE);
         this.images = new NameNodeImages(folder.resolve("current"));
+        this.missing = new MissingCopies(context.spec().patience());
     }
 
     @Override
@@ -103,7 +105,11 @@ public final class NameNodeDaemon implements Daemon {
             health = DaemonHealth.of(
                     DaemonHealth.State.JOINING, "in safe mode until DataNodes have reported all blocks");
         } else {
-            health = ofBlocks(files, context.spec().with(DaemonRole.DATANODE).size(), leads);
+            long counted = files.path("LowRedundancyBlocks").asLong()
+                    + files.path("PendingReconstructionBlocks").asLong();
+            long lacking = missing.steady(counted, System.nanoTime());
+            health = ofBlocks(
+                    files, lacking, context.spec().with(DaemonRole.DATANODE).size(), leads);
         }
         return leads ? health.leading() : health;
     }
@@ -112,11 +118,9 @@ public final class NameNodeDaemon implements Daemon {
      * A DataNode that has fallen silent counts as holding its copies until it is declared dead. That matters also if the
      * cluster file no longer names it.
      */
-    static DaemonHealth ofBlocks(JsonNode files, int storage, boolean leads) {
+    static DaemonHealth ofBlocks(JsonNode files, long lacking, int storage, boolean leads) {
         int silent = files.path("NumStaleDataNodes").asInt();
         int live = Math.max(0, files.path("NumLiveDataNodes").asInt() - silent);
-        long lacking = files.path("LowRedundancyBlocks").asLong()
-                + files.path("PendingReconstructionBlocks").asLong();
         var wants = new ArrayList<String>();
         if (live < storage) {
             wants.add("it hears %d of %d DataNodes".formatted(live, storage));

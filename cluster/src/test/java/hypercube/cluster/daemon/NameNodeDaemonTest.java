@@ -25,8 +25,7 @@ class NameNodeDaemonTest {
         var files = JsonNodeFactory.instance
                 .objectNode()
                 .put("NumLiveDataNodes", live)
-                .put("NumStaleDataNodes", stale)
-                .put("LowRedundancyBlocks", lacking);
-        return NameNodeDaemon.ofBlocks(files, storage, true);
+                .put("NumStaleDataNodes", stale);
+        return NameNodeDaemon.ofBlocks(files, lacking, storage, true);
     }
 }
