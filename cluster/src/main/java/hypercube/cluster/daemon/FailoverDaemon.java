@@ -21,7 +21,8 @@ public record FailoverDaemon(NodeContext context, NodeStatusClient statusClient)
         var launch = new JvmCommand(context, DaemonRole.FAILOVER);
         // Without -force this fails, harmlessly, if the place exists.
         SetupCommand.run(launch, context.spec().patience().multipliedBy(6), MAIN, "-formatZK", "-nonInteractive");
-        return launch.of(MAIN);
+        // The class is given by name, since only HDFS's own daemons can load it.
+        return launch.of("hypercube.cluster.daemon.FailoverControllerMain");
     }
 
     /** It has no web server, but answers a web request on its own port with "not found". */
