@@ -129,6 +129,22 @@ class FullRestarts(OnACluster):
             self.assertEqual([intact.name], [file.name for file in folder.glob(f"edits_*{1:019}*") if not file.suffix])
             self.assertEqual(edits.rstrip(b"\xff"), (folder / intact.name).read_bytes().rstrip(b"\xff"))
 
+    def test_moved_namenodes_lead_and_mend_a_damaged_copy_among_three_datanodes(self):
+        """ZooKeeper remembers the last leader's old port. No DataNode is free to take a new copy of the block."""
+        self.cluster.run("down")
+
+        def copies(name):
+            return [*self.cluster.disk("m1").parent.glob(f"m[1-3]/datanode/**/finalized/**/{name}")]
+
+        tables = [block for block in copies("blk_*[0-9]") if block.read_bytes().startswith(b"PAR1")]
+        damaged = max(tables, key=lambda block: len(copies(block.name)))
+        intact = damaged.read_bytes()
+        damaged.write_bytes(intact[:512])
+
+        self.cluster.up("--set=port.namenode=8021", "--set=storage=m[1-3]")
+        self.assertEqual([intact] * 3, [block.read_bytes() for block in copies(damaged.name)])
+        self.read()
+
     def test_only_the_operator_formats_and_only_empty_disks(self):
         file = self.cluster.folder / "home" / "cluster.conf"
         self.assertEqual("BAD_OPTION", self.cluster.run("format", "--config", file, check=False)["error"]["code"])

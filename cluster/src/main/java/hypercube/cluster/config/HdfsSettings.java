@@ -178,6 +178,7 @@ public final class HdfsSettings {
                 .set("dfs.namenode.replication.max-streams", 32)
                 .set("dfs.namenode.replication.max-streams-hard-limit", 64)
                 .set("dfs.namenode.reconstruction.pending.timeout-sec", patience.toSeconds())
+                .set("dfs.namenode.plugins", "org.apache.hadoop.hdfs.server.blockmanagement.DamagedReplicaRemover")
                 .set("dfs.namenode.max.full.block.report.leases", 64)
                 .millis("dfs.namenode.full.block.report.lease.length.ms", patience.multipliedBy(3));
     }
