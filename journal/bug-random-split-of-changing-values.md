@@ -17,3 +17,6 @@ A sample of a join that was sorted within partitions by all its columns cannot b
 
 **Not covered.** `TIMESTAMP 'now'` is a constant as soon as it is parsed, and a remote client's text may be parsed again for each split. A draw over a join,
 such as `monotonically_increasing_id()`, still gives a row another value in each action.
+
+**A second reading** found that a column which is nothing but the clock was folded to a constant together with its mark, and so was still hashed. Constants are now
+left out of the hash.

@@ -236,6 +236,8 @@ class ActionsTest {
     @ValueSource(
             strings = {
                 "SELECT a.id, unix_micros(current_timestamp()) - b.id FROM %s",
+                "SELECT a.id, current_timestamp() FROM %s",
+                "SELECT date_format(now(), 'ssSSSSSS'), a.id FROM %s",
                 "SELECT rand() AS r, a.id FROM %s",
                 "SELECT named_struct('id', a.id, 'at', now()) AS s FROM %s",
                 "WITH w AS (SELECT a.id, uuid() AS u FROM %s) SELECT u, id FROM w",

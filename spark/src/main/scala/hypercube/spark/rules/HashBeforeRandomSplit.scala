@@ -9,7 +9,7 @@ import org.apache.spark.sql.catalyst.rules.Rule
  * `randomSplit` sorts each partition, and trusts it to hold the same rows for every split. A block fills its partitions
  * differently each time, and so may change how adaptive execution merges any above it. So the rows are dealt out by hash.
  * Spark's sort leaves maps out, so its ties are broken too. The [[ChangingColumns]] stay out of the hash, and only break
- * ties.
+ * ties. So do constants, since the clock has become one by now.
  */
 private[spark] object HashBeforeRandomSplit extends Rule[LogicalPlan] {
   override def apply(plan: LogicalPlan): LogicalPlan = plan
@@ -27,7 +27,7 @@ private[spark] object HashBeforeRandomSplit extends Rule[LogicalPlan] {
         Sort(
           order :+ SortOrder(RowBytes(sort.output), Ascending),
           global = false,
-          hashed(sort.child, ordered.map(_.child)))
+          hashed(sort.child, ordered.map(_.child).filterNot(_.foldable)))
     case _ => plan
   }
 
