@@ -7,8 +7,10 @@
 **Cause.** After a write, Spark lists the folder again for its cache, but not for the view. The listing is part of a scan's identity, so the view no longer
 found the cache, and read the files that it had listed at first.
 
-**Fix.** `FileListingRule` notes the listings that the cache has replaced, and a scan that has one of them lists its folder again.
+**Fix.** `FileListingRule` notes which listing the cache has replaced by which. A part of a plan takes the newer one's mark if it is then found in the cache.
+A first fix had every such scan list its folder again, and a second reading showed that this also moved views that no cache served.
 
 **Test.** `EmbeddedDriverTest.aCachedViewOfFilesFollowsItsSessionsWrite`.
 
-**Cost.** One more listing for each such view. A gateway remembers the last 100,000 replaced listings.
+**Cost.** A gateway remembers the last 100,000 replaced listings. If the appended files are then deleted by hand, the cache serves the folder until
+it is refreshed, as in Spark.

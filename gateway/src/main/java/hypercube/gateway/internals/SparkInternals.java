@@ -13,6 +13,7 @@ import org.apache.spark.sql.catalyst.catalog.VariableDefinition;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import scala.jdk.javaapi.CollectionConverters;
 
 /** What the Spark in this process knows or does, and offers no public way to ask for. */
@@ -47,5 +48,10 @@ public final class SparkInternals {
     /** Analyses a query. Do not pass a command, since Spark would also run it. */
     public static Dataset<Row> analyse(SparkSession session, LogicalPlan parsed) {
         return Dataset.ofRows(session, parsed);
+    }
+
+    /** Whether Spark will read the whole of a plan that is already normalised from its cache. */
+    public static boolean isCached(SparkSession session, LogicalPlan plan) {
+        return session.sharedState().cacheManager().useCachedData(plan) instanceof InMemoryRelation;
     }
 }

@@ -11,7 +11,7 @@ public final class GatewayExtension implements SparkSessionExtensionsProvider {
     public BoxedUnit apply(SparkSessionExtensions extensions) {
         extensions.injectParser((session, parser) -> new GatewayParser((SparkSession) session, parser));
         extensions.injectPlanNormalizationRule(session -> new LocalProcedureResultRule());
-        extensions.injectPlanNormalizationRule(session -> new FileListingRule());
+        extensions.injectPlanNormalizationRule(session -> new FileListingRule((SparkSession) session));
         return BoxedUnit.UNIT;
     }
 }

@@ -64,6 +64,13 @@ class EmbeddedDriverTest {
         session.range(1).write().mode("append").parquet(folder);
         assertEquals(8, session.table("cached").count(), "The rows after two more writes");
         assertTrue(session.catalog().isCached("cached"));
+
+        String other = home.resolve("other").toString();
+        session.range(3).write().parquet(other);
+        session.read().parquet(other).createOrReplaceTempView("uncached");
+        session.read().parquet(other).where("id > 1").cache();
+        session.range(2).write().mode("append").parquet(other);
+        assertEquals(3, session.table("uncached").count(), "The rows of a view that no cache serves");
     }
 
     @Test
