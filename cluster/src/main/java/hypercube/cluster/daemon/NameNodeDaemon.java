@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import hypercube.cluster.config.JvmCommand;
 import hypercube.cluster.config.NodeContext;
 import hypercube.cluster.report.DaemonHealth;
+import hypercube.cluster.report.HeardDataNodes;
 import hypercube.cluster.report.NodeStatusClient;
 import hypercube.cluster.report.ReplicaPosition;
 import hypercube.cluster.spec.DaemonRole;
@@ -123,7 +124,7 @@ public final class NameNodeDaemon implements Daemon {
         int live = Math.max(0, files.path("NumLiveDataNodes").asInt() - silent);
         var wants = new ArrayList<String>();
         if (live < storage) {
-            wants.add("it hears %d of %d DataNodes".formatted(live, storage));
+            wants.add(HeardDataNodes.text(live, storage));
         }
         if (silent > 0) {
             wants.add("the copies on %d silent DataNodes are in doubt".formatted(silent));

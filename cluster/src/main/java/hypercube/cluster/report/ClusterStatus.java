@@ -57,7 +57,18 @@ public record ClusterStatus(ClusterSpec spec, Map<Machine, NodeReport> reports) 
                 }
             });
         }
+        if (!problems.isEmpty() && leaderHasYetToMissADataNode()) {
+            problems.add(
+                    "the copies on DataNodes that are not up are in doubt, since no leading NameNode has missed them yet");
+        }
         return problems;
+    }
+
+    /** A NameNode notices silence only after some seconds, and until then counts every copy as present. */
+    private boolean leaderHasYetToMissADataNode() {
+        long up = count(DaemonRole.DATANODE, DaemonHealth::serves);
+        return up < spec.with(DaemonRole.DATANODE).size()
+                && count(DaemonRole.NAMENODE, health -> health.leader() && HeardDataNodes.atMost(health, up)) == 0;
     }
 
     /** The crash loops that have had another death since {@code earlier}, in words. */

@@ -1,11 +1,13 @@
 package hypercube.cluster.report;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.cluster.spec.ClusterFile;
 import hypercube.cluster.spec.ClusterSpec;
+import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.store.error.CodedException;
 import java.nio.file.Path;
@@ -25,6 +27,25 @@ class ClusterStatusTest {
         assertTrue(three.ready());
         var refusal = assertThrows(CodedException.class, three::requireWhole);
         assertTrue(refusal.reason().contains("m4 is down"), refusal.reason());
+    }
+
+    @Test
+    void aStoppedMachinesCopiesAreInDoubtUntilTheLeaderHasMissedIt() {
+        assertTrue(inDoubt(3, DaemonHealth.UP.leading()));
+        assertFalse(inDoubt(3, hearing(3).leading()));
+        assertTrue(inDoubt(2, hearing(3).leading()));
+        assertTrue(inDoubt(3, hearing(3)));
+        assertFalse(inDoubt(4, DaemonHealth.UP.leading()));
+    }
+
+    private static DaemonHealth hearing(int datanodes) {
+        return DaemonHealth.of(DaemonHealth.State.MENDING, HeardDataNodes.text(datanodes, 4));
+    }
+
+    private boolean inDoubt(int machinesUp, DaemonHealth namenodes) {
+        var status = statusOf(spec.machines().subList(0, machinesUp));
+        status.reports().values().forEach(report -> report.daemons().replace(DaemonRole.NAMENODE, namenodes));
+        return status.text().contains("in doubt");
     }
 
     private ClusterStatus statusOf(List<Machine> up) {
