@@ -26,7 +26,6 @@ import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.WriteFiles
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.internal.SQLConf
-import org.slf4j.LoggerFactory
 
 /**
  * Bounds the rows that a query will move for its joins and their inputs, beyond those of the blocks that have their estimates
@@ -263,7 +262,6 @@ private[spark] final class ShuffleBound(
 }
 
 private[spark] object ShuffleBound {
-  private val log = LoggerFactory.getLogger(classOf[ShuffleBound])
 
   /**
    * Where an operator stands in its query.
