@@ -10,6 +10,8 @@ applied to the partners of another. After a lost executor, the tiles' checksums 
 
 **Fix.** `Repeatability` trusts only files, load versions and tables that tell their version. An input that reads any other source is read once and stored.
 
+A tester who read that fix lost the rows again through `createDataFrame(jdbc.rdd)`. An RDD is now trusted only if all its rows come from collections, Spark's scans of files, and checkpoints.
+
 **Test.** `ArbitraryChoicesTest.aSourceThatHasNoVersionIsReadOnce`.
 
 **Cost.** Such an input is stored on two executors, and its query's first estimate is a bound. That also holds for a source that does not change and does not say so.

@@ -258,11 +258,14 @@ class ArbitraryChoicesTest {
                   LATERAL VIEW explode(sequence(0, 9)) AS page)""");
     }
 
-    @Test
-    void aSourceThatHasNoVersionIsReadOnce() {
-        spark.read().format(LiveTable.class.getName()).load().createOrReplaceTempView("live");
-        assertEachIdOnceThoughAnExecutorDies("""
-                SELECT crash_once(l.id + a.id - l.partner) AS id FROM live l JOIN acc a ON a.id = l.partner""");
+    @ParameterizedTest
+    @ValueSource(strings = {"live", "live_rdd"})
+    void aSourceThatHasNoVersionIsReadOnce(String name) {
+        var live = spark.read().format(LiveTable.class.getName()).load();
+        (name.equals("live") ? live : spark.createDataFrame(live.rdd(), live.schema())).createOrReplaceTempView(name);
+        assertEachIdOnceThoughAnExecutorDies(
+                "SELECT crash_once(l.id + a.id - l.partner) AS id FROM %s l JOIN acc a ON a.id = l.partner"
+                        .formatted(name));
     }
 
     /** Returns the file that the function leaves when it kills its executor. */

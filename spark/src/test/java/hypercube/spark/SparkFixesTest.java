@@ -9,6 +9,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.spark.api.java.function.MapFunction;
+import org.apache.spark.api.java.function.MapGroupsFunction;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec;
@@ -112,6 +116,8 @@ class SparkFixesTest {
             true;  SELECT k, page, ids[page] FROM (SELECT id % 7 AS k, collect_list(id) AS ids FROM range(0, 99, 1, 2) GROUP BY k) LATERAL VIEW explode(array(0, 1)) AS page ORDER BY k, page
             true;  SELECT id, sum(id / 3) OVER (PARTITION BY id % 7) FROM range(0, 99, 1, 2) ORDER BY id
             true;  SELECT /*+ MERGE(b) */ * FROM (SELECT max(id) AS id FROM range(0, 99, 1, 2) GROUP BY id % 50) LEFT JOIN range(0, 99, 1, 2) b USING (id) LIMIT 9
+            true;  SELECT /*+ REPARTITION(11, spelt) */ name COLLATE UTF8_BINARY AS spelt FROM (SELECT DISTINCT char(id) COLLATE UTF8_LCASE AS name FROM range(65, 99, 1, 2))
+            false; SELECT DISTINCT char(id) COLLATE UTF8_LCASE FROM range(65, 99, 1, 2)
             false; SELECT count(*) FROM (SELECT id FROM range(0, 99, 1, 2) LIMIT 9)
             false; SELECT id % 7, sum(id / 3), count(DISTINCT id) FROM range(0, 99, 1, 2) GROUP BY 1
             false; SELECT id % 7 AS k, sum(id / 3) AS total FROM range(0, 99, 1, 2) GROUP BY k HAVING count(*) > 1 ORDER BY k + 1
@@ -121,11 +127,37 @@ class SparkFixesTest {
             """)
     void onlyShufflesThatMayComeOutOtherwiseHaveChecksums(boolean hasChecksums, String query) {
         fixed.conf().set("spark.sql.adaptive.enabled", false);
-        var plan = fixed.sql(query).queryExecution().executedPlan();
-        assertEquals(
-                hasChecksums,
-                plan.exists(node -> node instanceof ShuffleExchangeExec exchange
-                        && exchange.shuffleDependency().checksumMismatchFullRetryEnabled()));
+        assertEquals(hasChecksums, hasChecksums(fixed.sql(query)));
+    }
+
+    /** A cache has one copy, and a partition that is lost is computed again. */
+    @ParameterizedTest
+    @CsvSource({"true, collect_list(id)", "false, max(id)"})
+    void aShuffleOfCachedRowsHasChecksumsIfTheyMayComeOutOtherwise(boolean hasChecksums, String value) {
+        fixed.conf().set("spark.sql.adaptive.enabled", false);
+        var cached = fixed.sql("SELECT id %% 7 AS k, %s FROM range(0, 99, 1, 2) GROUP BY k".formatted(value))
+                .cache();
+        try {
+            assertEquals(hasChecksums, hasChecksums(cached.repartition(11, cached.col("k"))));
+        } finally {
+            cached.unpersist();
+        }
+    }
+
+    @Test
+    void soHasOneOfWhatAUsersFunctionMakesOfEachGroup() {
+        fixed.conf().set("spark.sql.adaptive.enabled", false);
+        var firsts = fixed.range(0, 99, 1, 2)
+                .groupByKey((MapFunction<Long, Long>) id -> id % 7, Encoders.LONG())
+                .mapGroups((MapGroupsFunction<Long, Long, Long>) (key, ids) -> ids.next(), Encoders.LONG());
+        assertTrue(hasChecksums(firsts.repartition(11, firsts.col("value"))));
+    }
+
+    private static boolean hasChecksums(Dataset<?> query) {
+        return query.queryExecution()
+                .executedPlan()
+                .exists(node -> node instanceof ShuffleExchangeExec exchange
+                        && exchange.shuffleDependency().checksumMismatchFullRetryEnabled());
     }
 
     @Test

@@ -35,8 +35,9 @@ class JvmOptionsTest {
         for (int thread = 0; thread < 8; thread++) {
             started(JvmOptionsTest::compress);
         }
-        for (var thread :
-                Stream.generate(() -> started(JvmOptionsTest::allocate)).limit(32).toList()) {
+        for (var thread : Stream.generate(() -> started(JvmOptionsTest::allocate))
+                .limit(32)
+                .toList()) {
             thread.join();
         }
     }

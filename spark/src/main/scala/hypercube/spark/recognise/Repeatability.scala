@@ -6,10 +6,11 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.util.UnsafeRowUtils.isBinaryStable
-import org.apache.spark.sql.execution.LogicalRDD
+import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
 import org.apache.spark.sql.execution.datasources.{HadoopFsRelation, LogicalRelation}
 import org.apache.spark.sql.execution.datasources.v2.{DataSourceV2Relation, DataSourceV2ScanRelation, FileTable}
+import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.types.DoubleType
 
 /**
@@ -98,6 +99,8 @@ object Repeatability {
   /** A source that has neither a list of files nor a version, such as a database, may change between two readings. */
   private def isLive(table: LogicalPlan): Boolean = table match {
     case read: LogicalRelation => !read.relation.isInstanceOf[HadoopFsRelation]
+    case read: LogicalRDD => !PlanInternals.readsFixedData(read.rdd)
+    case read: ExternalRDD[_] => !PlanInternals.readsFixedData(read.rdd)
     case read: DataSourceV2ScanRelation => isLive(read.relation)
     case read: DataSourceV2Relation =>
       !read.table.isInstanceOf[FileTable] && read.table.version == null && TableSnapshot.of(read).isEmpty

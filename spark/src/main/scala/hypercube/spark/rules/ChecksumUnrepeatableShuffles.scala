@@ -5,10 +5,13 @@ import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.expressions.aggregate.{AggregateExpression, Complete, Final}
 import org.apache.spark.sql.catalyst.plans.physical.{RangePartitioning, SinglePartition}
 import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.catalyst.util.UnsafeRowUtils.isBinaryStable
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.adaptive.{AdaptiveSparkPlanExec, QueryStageExec}
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
+import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec
 import org.apache.spark.sql.execution.exchange.{BroadcastExchangeLike, ReusedExchangeExec, ShuffleExchangeExec}
+import org.apache.spark.sql.execution.python.{FlatMapCoGroupsInBatchExec, FlatMapGroupsInBatchExec}
 import org.apache.spark.sql.hypercube.ChecksummedShuffleExec
 import org.apache.spark.sql.types.DoubleType
 
@@ -46,7 +49,7 @@ private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => 
       case _ if !rows.expressions.forall(_.deterministic) => None
       case filter: FilterExec => belowGroups(columns, filter.child)
       case project: ProjectExec => belowGroups(sources(project.projectList), project.child)
-      case groups: BaseAggregateExec =>
+      case groups: BaseAggregateExec if !choosesASpelling(groups) =>
         val keys = AttributeSet(groups.groupingExpressions.map(_.toAttribute))
         Option.when(sources(groups.resultExpressions).subsetOf(keys))(groups.child)
       case _ => None
@@ -56,7 +59,10 @@ private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => 
   /** The driver keeps a broadcast, so what lies below one is never computed again. */
   private def mayDiffer(rows: SparkPlan): Boolean = rows match {
     case _: GlobalLimitExec | _: LocalLimitExec | _: ChecksummedShuffleExec => true
+    case _: MapGroupsExec | _: CoGroupExec | _: FlatMapGroupsInBatchExec | _: FlatMapCoGroupsInBatchExec => true
+    case groups: BaseAggregateExec if choosesASpelling(groups) => true
     case _: BroadcastExchangeLike => false
+    case cache: InMemoryTableScanExec => !Repeatability.isRepeatable(cache.relation)
     case stage: QueryStageExec => mayDiffer(stage.plan)
     case adaptive: AdaptiveSparkPlanExec => mayDiffer(adaptive.executedPlan)
     case reused: ReusedExchangeExec => mayDiffer(reused.child)
@@ -64,6 +70,10 @@ private[spark] final class ChecksumUnrepeatableShuffles(appliesTo: SparkPlan => 
       rows.expressions.exists(_.exists(isUnrepeatable)) || SortBeforeRandomValues.cannotMend(rows) ||
       rows.children.exists(mayDiffer)
   }
+
+  /** Under a collation, whichever of 'a' and 'A' comes first is the group's key. */
+  private def choosesASpelling(groups: BaseAggregateExec): Boolean =
+    groups.requiredChildDistributionExpressions.exists(_.exists(key => !isBinaryStable(key.dataType)))
 
   /** The others give the same in every attempt at a task, once [[SortBeforeRandomValues]] has sorted its rows. */
   private def isUnrepeatable(value: Expression): Boolean = value match {
