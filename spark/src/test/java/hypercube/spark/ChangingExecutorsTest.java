@@ -3,6 +3,7 @@ package hypercube.spark;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.core.report.QueryReport;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.SparkException;
 import org.apache.spark.TaskCommitDenied;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -247,6 +249,27 @@ class ChangingExecutorsTest {
                 executors.kill(maker);
                 for (int discarded = 0; discarded < 3; discarded++) assertEquals(rows, assertDoesNotThrow(cell::count));
                 return rows;
+            });
+            var report = watch.report();
+            assertTrue(report.shuffledRows() <= 1.5 * report.estimate().blockRows(), report::toString);
+        }
+    }
+
+    /** Spark Connect plans before its execution begins. Each count is a new stage, as when a lost output is made again. */
+    @Test
+    void aSingleCellThatWasPlannedEarlyIsNotFetchedAThirdTime() {
+        var sql = "SELECT a.id, b.id FROM hops a JOIN hops b ON b.src = a.dst";
+        Outcome.inABatch(spark, sql);
+        Hypercube.expect(spark.sql(sql));
+        try (var query = Hypercube.scope(spark);
+                var watch = Hypercube.watch(spark, estimate -> {})) {
+            var execution = spark.sql(sql).queryExecution();
+            execution.executedPlan();
+            SQLExecution.withNewExecutionId(execution, Option.empty(), () -> {
+                var cell = RepeatedLossesTest.find(SingleCellJoinRdd.class, execution.toRdd());
+                executors.kill(executorOf(cell));
+                executors.kill(executorOf(cell));
+                return assertThrows(SparkException.class, cell::count);
             });
             var report = watch.report();
             assertTrue(report.shuffledRows() <= 1.5 * report.estimate().blockRows(), report::toString);

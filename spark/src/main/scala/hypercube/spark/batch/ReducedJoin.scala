@@ -13,7 +13,7 @@ import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
 import org.apache.spark.sql.catalyst.plans.logical.Join
 import org.apache.spark.sql.classic.SparkSession
-import org.apache.spark.sql.execution.QueryExecution
+import org.apache.spark.sql.execution.{QueryExecution, SQLExecution}
 import org.apache.spark.sql.hypercube.PlanInternals
 
 /** A block whose sources read survivors. Each atom has a source of its own. */
@@ -100,6 +100,8 @@ private[spark] final class SingleCellBlock private[batch] (
       runtime.tellAll(ExecutorCommand.Drop(account.ledger))
     }
     () => {
+      val running = Option(runtime.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
+      account.execution.id = account.execution.id.orElse(running)
       val join =
         SingleCellJoin(query, sources.map(_.selection), tuples, totals, conf.blockRows, SessionSettings.of(session))
       val inputs = sources.map(inOnePartition(session, _))

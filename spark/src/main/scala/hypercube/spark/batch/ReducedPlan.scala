@@ -5,7 +5,6 @@ import hypercube.spark.recognise.{DeferredColumns, FlattenedJoins}
 import hypercube.spark.recognise.scans.{NumberedScan, OpenBlock}
 import org.apache.spark.sql.catalyst.plans.{LeftExistence, LeftOuter, RightOuter}
 import org.apache.spark.sql.catalyst.plans.logical.{Join, LogicalPlan}
-import org.apache.spark.sql.execution.SQLExecution
 
 /** A query's plan over its survivors. */
 private[spark] final case class ReducedPlan(plan: LogicalPlan, survivors: Survivors)
@@ -17,7 +16,7 @@ private object ReducedPlan {
       survivors)
 
   private final class Rewriter(survivors: Survivors, placement: SurvivorPlacement) {
-    private val execution = Option(survivors.runtime.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))
+    private val execution = new CellAccount.Execution
     private val mayBeLost = !survivors.runtime.context.isLocal
 
     /** @param ledger that of the single cell which the plan is an input of */

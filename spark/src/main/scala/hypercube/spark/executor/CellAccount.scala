@@ -10,16 +10,20 @@ import org.apache.spark.sql.hypercube.SparkSchedulerState
 /**
  * Where the rows of one input of a single cell are charged.
  *
- * @param execution the SQL query that began the join, if one did
  * @param mayBeLost whether an executor keeps what it has fetched, so that it can make a discarded output again
  * @param input tells the cell's inputs apart
  * @param rows how many one fetch brings
  */
-final case class CellAccount(ledger: Int, execution: Option[String], mayBeLost: Boolean, input: Int, rows: Long) {
+final case class CellAccount(
+    ledger: Int,
+    execution: CellAccount.Execution,
+    mayBeLost: Boolean,
+    input: Int,
+    rows: Long) {
 
   /** Ends the task if the cell's last affordable fetch had better go to another executor. */
   def declineIfUnsafe(task: TaskContext): Unit =
-    askOrDecline(task, DriverRequest.PlaceCell(TaskPlace.of(task), JoinTask.reader(task, execution)))
+    askOrDecline(task, DriverRequest.PlaceCell(TaskPlace.of(task), JoinTask.reader(task, execution.id)))
 
   /**
    * The blocks that this executor has kept, or else those of a fetch, which is charged first. If the cell cannot afford
@@ -28,7 +32,7 @@ final case class CellAccount(ledger: Int, execution: Option[String], mayBeLost: 
   def keptOr(task: TaskContext)(fetch: => Seq[TileBlock]): Seq[TileBlock] = {
     val runtime = ExecutorRuntime.here
     val place = TaskPlace.of(task)
-    val reader = JoinTask.reader(task, execution)
+    val reader = JoinTask.reader(task, execution.id)
     val store = Option.when(mayBeLost)(runtime.round(ledger).cellInputs)
     val kept = store.flatMap(_.get(input))
     if (kept.isEmpty) askOrDecline(task, DriverRequest.ChargeSurvivors(place, input, rows, reader))
@@ -55,6 +59,11 @@ final case class CellAccount(ledger: Int, execution: Option[String], mayBeLost: 
 }
 
 object CellAccount {
+
+  /** The SQL query that began a cell's join, if one did. Spark Connect plans before its query has an id. */
+  final class Execution extends Serializable {
+    @volatile var id: Option[String] = None
+  }
 
   /** Stands for all the small tables that the cell's task reads whole. */
   val UnreducedInput: Int = -1
