@@ -31,8 +31,10 @@ def unsent(spark, sql):
 
 
 ENDLESS = f"'{'a' * 60}!' RLIKE '^(.*a){{30}}$'"
+# One takes about 2 s, so only many are sure to outlast the limit on a fast machine.
+SLOW_TO_PARSE = "NOT (" * 100 + "1 IN (" + "1," * 300_000 + "1)" + ")" * 100
 REQUESTS = {
-    "parsing": lambda spark: spark.sql("SELECT " + "NOT (" * 100 + "1 IN (" + "1," * 300_000 + "1)" + ")" * 100),
+    "parsing": lambda spark: spark.sql("SELECT " + ", ".join([SLOW_TO_PARSE] * 12)),
     "analysis": lambda spark: spark.sql(f"VALUES ({ENDLESS})"),
     "schema": lambda spark: unsent(spark, f"VALUES ({ENDLESS})").schema,
     "local rows": lambda spark: spark.createDataFrame([("a" * 60 + "!",)], "s STRING")
