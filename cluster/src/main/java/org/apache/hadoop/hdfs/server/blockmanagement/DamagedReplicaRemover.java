@@ -5,6 +5,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hdfs.protocol.Block;
+import org.apache.hadoop.hdfs.server.blockmanagement.CorruptReplicasMap.Reason;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.util.Daemon;
@@ -42,7 +43,7 @@ public final class DamagedReplicaRemover implements ServicePlugin {
             // This is false on a standby, whose knowledge lags.
             if (blocks.isPopulatingReplQueues() && !files.isInSafeMode()) {
                 for (var damaged : List.copyOf(blocks.corruptReplicas.getCorruptBlocksSet())) {
-                    makeRoom(blocks, blocks.getStoredBlock(damaged));
+                    makeRoom(blocks, damaged);
                 }
             }
         } catch (RuntimeException failure) {
@@ -52,7 +53,8 @@ public final class DamagedReplicaRemover implements ServicePlugin {
         }
     }
 
-    private static void makeRoom(BlockManager blocks, BlockInfo block) {
+    private static void makeRoom(BlockManager blocks, Block reported) {
+        var block = blocks.getStoredBlock(reported);
         if (block == null || block.isDeleted() || !block.isComplete() || block.isStriped()) {
             return;
         }
@@ -74,7 +76,10 @@ public final class DamagedReplicaRemover implements ServicePlugin {
         }
         if (damaged != null) {
             LOG.warn("Deleting the damaged copy of {} on {}, so that a good one can take its place", block, damaged);
-            blocks.addToInvalidates(new Block(block), damaged);
+            // A DataNode deletes a copy only under that copy's own generation stamp. One that it left half written has
+            // an older stamp than the block.
+            boolean outdated = Reason.GENSTAMP_MISMATCH.toString().equals(blocks.getCorruptReason(block, damaged));
+            blocks.addToInvalidates(new Block(outdated ? reported : block), damaged);
             blocks.removeStoredBlock(block, damaged);
         }
     }
