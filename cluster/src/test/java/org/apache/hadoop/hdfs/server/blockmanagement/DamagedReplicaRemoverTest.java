@@ -1,11 +1,14 @@
 package org.apache.hadoop.hdfs.server.blockmanagement;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,11 +18,14 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,10 +34,12 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class DamagedReplicaRemoverTest {
     private static final String ANY_PORT = "127.0.0.1:0";
+    private static final Duration PATIENCE = Duration.ofSeconds(90);
 
     @TempDir
     Path folder;
 
+    private final byte[] bytes = new byte[4096];
     private NameNode namenode;
     private final List<DataNode> datanodes = new ArrayList<>();
 
@@ -44,13 +52,16 @@ class DamagedReplicaRemoverTest {
         }
     }
 
-    @Test
-    void aCopyThatWasLeftHalfWrittenIsReplacedAfterARestart() throws Exception {
-        var bytes = new byte[4096];
+    @BeforeEach
+    void formatAndStart() throws Exception {
         new Random(1).nextBytes(bytes);
         DefaultMetricsSystem.setMiniClusterMode(true);
         NameNode.format(settings());
         start();
+    }
+
+    @Test
+    void aCopyThatWasLeftHalfWrittenIsReplacedAfterARestart() throws Exception {
         try (var client = client();
                 var file = (DFSOutputStream) client.create("/file", false)) {
             file.write(bytes, 0, 1024);
@@ -64,17 +75,46 @@ class DamagedReplicaRemoverTest {
         String name;
         try (var client = client()) {
             name = client.getLocatedBlocks("/file", 0).get(0).getBlock().getBlockName();
-            await("three good copies", () -> {
-                var block = client.getLocatedBlocks("/file", 0).get(0);
-                return !block.isCorrupt() && block.getLocations().length == 3;
-            });
+            await("three good copies", PATIENCE, () -> goodCopies(client) == 3);
         }
         stop();
         for (int i = 0; i < 3; i++) {
-            try (var files = Files.walk(folder.resolve("datanode" + i))) {
-                var copy = files.filter(file -> file.endsWith(name)).findAny().orElseThrow();
-                assertArrayEquals(bytes, Files.readAllBytes(copy));
+            assertArrayEquals(bytes, Files.readAllBytes(copy(i, name)));
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "two-damaged-copies-stay", failsWith = "a second good copy")
+    void aBlockWithTwoDamagedCopiesGetsASecondGoodOne() throws Exception {
+        try (var client = client()) {
+            try (var file = client.create("/file", false)) {
+                file.write(bytes);
             }
+            await("three good copies", PATIENCE, () -> goodCopies(client) == 3);
+            var block = client.getLocatedBlocks("/file", 0).get(0).getBlock();
+            var holders = new DatanodeInfo[2];
+            for (int i = 0; i < holders.length; i++) {
+                Files.write(copy(i, block.getBlockName()), new byte[bytes.length]);
+                holders[i] = new DatanodeInfo.DatanodeInfoBuilder()
+                        .setNodeID(datanodes.get(i).getDatanodeId())
+                        .build();
+            }
+            // One report names both, so the plugin never sees only one of them.
+            client.reportBadBlocks(new LocatedBlock[] {new LocatedBlock(block, holders)});
+            assertEquals(1, goodCopies(client));
+
+            await("a second good copy", Duration.ofSeconds(10), () -> goodCopies(client) >= 2);
+        }
+    }
+
+    private static int goodCopies(DFSClient client) throws IOException {
+        var block = client.getLocatedBlocks("/file", 0).get(0);
+        return block.isCorrupt() ? 0 : block.getLocations().length;
+    }
+
+    private Path copy(int datanode, String name) throws IOException {
+        try (var files = Files.walk(folder.resolve("datanode" + datanode))) {
+            return files.filter(file -> file.endsWith(name)).findAny().orElseThrow();
         }
     }
 
@@ -113,7 +153,7 @@ class DamagedReplicaRemoverTest {
             datanodes.add(DataNode.createDataNode(null, settings));
         }
         var blocks = namenode.getNamesystem().getBlockManager();
-        await("every DataNode's report", () -> {
+        await("every DataNode's report", PATIENCE, () -> {
             var reported = blocks.getDatanodeManager().getDatanodes().stream()
                     .flatMap(datanode -> List.of(datanode.getStorageInfos()).stream())
                     .filter(storage -> storage.getBlockReportCount() > 0);
@@ -136,8 +176,8 @@ class DamagedReplicaRemoverTest {
         }
     }
 
-    private static void await(String what, Callable<Boolean> condition) throws Exception {
-        var deadline = Instant.now().plusSeconds(90);
+    private static void await(String what, Duration limit, Callable<Boolean> condition) throws Exception {
+        var deadline = Instant.now().plus(limit);
         while (!condition.call()) {
             assertTrue(Instant.now().isBefore(deadline), "Waited in vain for " + what);
             Thread.sleep(100);
