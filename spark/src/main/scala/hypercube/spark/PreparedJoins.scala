@@ -19,7 +19,7 @@ import hypercube.spark.recognise.{
 import hypercube.spark.scope.{QueryScope, QueryScopes}
 import org.apache.spark.rdd.RDD
 import org.apache.spark.sql.catalyst.InternalRow
-import org.apache.spark.sql.catalyst.plans.logical.{DeserializeToObject, LogicalPlan, UnionLoop}
+import org.apache.spark.sql.catalyst.plans.logical.{Filter, LogicalPlan, ObjectProducer, Project, UnionLoop}
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.{QueryExecution, SQLExecution}
 
@@ -34,7 +34,7 @@ private final class PreparedJoins(plan: LogicalPlan) {
   private val prepared = mutable.Map.empty[MultiJoin, PreparedJoins.Prepared]
 
   private val lastRound = PreparedJoins.lastRound(plan)
-  private val isReadAsRdd = plan.isInstanceOf[DeserializeToObject]
+  private val isReadAsRdd = PreparedJoins.givesObjects(plan)
 
   private var unprepared = PreparedJoins.preparable(plan, PreparedJoins.asPlanned)
 
@@ -150,6 +150,12 @@ private object PreparedJoins {
     run.announce(QueryStatsRegistry.listener(session))
     synchronized(latestRuns(block) = run)
     run
+  }
+
+  /** Only the plan of a Dataset's RDD ends in objects, and not in rows. */
+  private def givesObjects(plan: LogicalPlan): Boolean = plan match {
+    case _: Project | _: Filter => givesObjects(plan.children.head)
+    case _ => plan.isInstanceOf[ObjectProducer]
   }
 
   /** The round of the plan's last block. */

@@ -31,6 +31,8 @@ import org.apache.spark.SparkException;
 import org.apache.spark.TaskCommitDenied;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.FilterFunction;
+import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.api.java.function.MapPartitionsFunction;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.SparkListener;
@@ -218,6 +220,7 @@ class ChangingExecutorsTest {
                 long atOnce = outputs.filter(output -> output.segments().length > 1 && limit.tryBegin(output))
                         .mapToLong(MapOutput::rows)
                         .sum();
+                assertTrue(atOnce > 0, "No output has several segments");
                 assertEquals(100_000, join.count());
 
                 var report = watch.report();
@@ -285,6 +288,36 @@ class ChangingExecutorsTest {
             assertEquals(29_999, spark.sql(sql).javaRDD().coalesce(1).count());
             assertTrue(hasFullReserve(watch.report(), 0), watch.report()::toString);
         }
+    }
+
+    /** Spark's optimiser removes the step that makes objects for the RDD, since the function has made them. */
+    @Test
+    void soCanOneThatAFunctionHasMapped() {
+        spark.conf().set("spark.hypercube.workers", 12);
+        var ids = spark.sql("SELECT a.id FROM range(30000) a JOIN range(30000) b ON a.id = b.id + 1")
+                .map((MapFunction<Row, Long>) row -> row.getLong(0), Encoders.LONG());
+        for (var read : List.of(ids, ids.filter((FilterFunction<Long>) id -> id > 0))) {
+            try (var watch = Hypercube.watch(spark, estimate -> {})) {
+                assertEquals(29_999, read.javaRDD().coalesce(1).count());
+                assertTrue(hasFullReserve(watch.report(), 0), watch.report()::toString);
+            }
+        }
+    }
+
+    /** These executors' buffers hold less than the 21 MB of the one large split, so its fetch can break off. */
+    @Test
+    @KnownIssue(name = "small-split-exhausted", failsWith = "The split cannot be fetched twice")
+    void theEstimateCoversASplitOfSeveralSmallSegments() {
+        defineRowsOn(List.of(Collections.min(executors.ids())));
+        spark.conf().set("spark.hypercube.workers", 12);
+        var sql = """
+            SELECT count(*) FROM (SELECT n, rpad(n, 600, 'x') AS text FROM placed LATERAL VIEW explode(sequence(1, 33993 + id)) AS n) a
+            JOIN range(0, 34000, 1, 3) b ON b.id = a.n - 1 AND substr(a.text, int(b.id % 100) + 1, 1) != ''""";
+        var outcome = Outcome.of(spark, sql);
+        double planned = outcome.figure("shuffled_rows");
+        assertTrue(
+                planned + planned / 3 + 34_000 * 2 / 3.0 <= 1.5 * outcome.figure("estimated_rows"),
+                "The split cannot be fetched twice");
     }
 
     @Test
