@@ -10,9 +10,10 @@ applied to the partners of another. After a lost executor, the tiles' checksums 
 
 **Fix.** `Repeatability` trusts only files, load versions and tables that tell their version. An input that reads any other source is read once and stored.
 
-A tester who read that fix lost the rows again through `createDataFrame(jdbc.rdd)`. An RDD is now trusted only if all its rows come from collections, Spark's scans of files, and checkpoints.
+A tester who read that fix lost the rows again through `createDataFrame(jdbc.rdd)`. A third did so with a function that asks the database for each element of a collection.
+An RDD is now trusted only if it is a checkpoint or a bare collection.
 
 **Test.** `ArbitraryChoicesTest.aSourceThatHasNoVersionIsReadOnce`.
 
-**Cost.** Such an input is stored on two executors, and its query's first estimate is a bound. That also holds for a source that does not change and does not say so.
+**Cost.** Such an input is stored on two executors, and its query's first estimate is a bound. That also holds for a source that does not change and does not say so, and for a DataFrame that is made from an RDD, as PySpark's `createDataFrame` makes one on a Spark of your own.
 It was not timed. The store's tables and files are not affected.

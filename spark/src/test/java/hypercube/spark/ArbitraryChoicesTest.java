@@ -259,10 +259,11 @@ class ArbitraryChoicesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"live", "live_rdd"})
+    @ValueSource(strings = {"live", "fetched"})
     void aSourceThatHasNoVersionIsReadOnce(String name) {
         var live = spark.read().format(LiveTable.class.getName()).load();
-        (name.equals("live") ? live : spark.createDataFrame(live.rdd(), live.schema())).createOrReplaceTempView(name);
+        var rows = name.equals("live") ? live : spark.createDataFrame(live.rdd(), live.schema());
+        rows.createOrReplaceTempView(name);
         assertEachIdOnceThoughAnExecutorDies(
                 "SELECT crash_once(l.id + a.id - l.partner) AS id FROM %s l JOIN acc a ON a.id = l.partner"
                         .formatted(name));
