@@ -103,7 +103,7 @@ def compare_other_paths(cluster):
             counted, peers, blocks = report["network_bytes"], peer_bytes(), block_bytes()
         took_it = evidence in str(report)
         print(f"{path:30}{counted:14}{peers:15}{blocks:15}", "" if took_it else f"but no {evidence!r} in its report")
-        # A copy is counted at its size in memory, and travels compressed.
+        # Broadcasts count once for gathering, and for every executor, even one that fetches no copy.
         lowest = 0 if sql == STAYING else counted / TOLERANCE
         highest = counted * TOLERANCE
         agreed.append(took_it and peers <= highest and lowest <= peers + blocks <= highest + DRIVER_BYTES)

@@ -6,7 +6,9 @@ Why things are as they are. The bugs that are still open are the README's [known
 
 Each entry says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 
+- [A cancelled task left a spill on the disk for good](bug-abandoned-spills.md)
 - [A machine that was cut off used up the retry budget with other executors' outputs](bug-accusation-with-small-cells.md)
+- [A column that is named like another's field failed its load without a reason](bug-ambiguous-column-is-plain-failure.md)
 - [Two queries of one analyst could hold both layouts, so that the night ran unreduced](bug-analyst-holds-both-layouts.md)
 - [An analyst's long tasks could keep a night from running at all](bug-analyst-starves-night.md)
 - [The audit log missed parts of what was run, and queries that crashed a gateway during analysis](bug-audit-log-omissions.md)
@@ -15,13 +17,18 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A query failed because executors came to its gateway](bug-bound-for-a-part-of-the-cluster.md)
 - [The bounds on computed values refused or broke queries that Spark answers](bug-bounds-refuse-ordinary-queries.md)
 - [A wildcard character in a path multiplied a load's Parquet rows](bug-bracket-in-path-multiplies-rows.md)
+- [`network_bytes` counted a broadcast before compression](bug-broadcast-bytes-uncompressed.md)
 - [A join in place never ended after executors had arrived](bug-broadcast-tasks-decline-for-ever.md)
+- [The rows of a layout's building that broke off were in no count](bug-broken-building-not-counted.md)
 - [A broken fetch from a small mapper was paid from a budget that had no reserve for it](bug-broken-fetch.md)
 - [A query that nobody had cancelled ended with "The query was cancelled."](bug-busy-executor-cancels-night.md)
 - [One session's cache gave others the rows of a removed result](bug-cache-outlives-result.md)
+- [A cached DataFrame with a draw over a join of files was computed again if a query used it twice](bug-cached-draw-drawn-again.md)
 - [A cached table made new queries fail after a load](bug-cached-table-keeps-old-columns.md)
+- [A view of cached files kept its old rows after its session wrote to the folder](bug-cached-view-misses-own-write.md)
 - [A cancelled query that had been reduced kept its cores](bug-cancel-reduced.md)
 - [`CancellationTest.whenAnotherStageOfTheQueryFails` timed out now and then](bug-cancellation-test-timed-out.md)
+- [A query that was cancelled while its rows were counted was told an estimate of 10^15](bug-cancelled-count-tells-estimate.md)
 - [The shell called a saved load cancelled](bug-cancelled-load-is-published.md)
 - [A cancelled task kept its core](bug-cancelled-task-keeps-its-core.md)
 - [A night's check ran a job that nothing could stop](bug-check-runs-a-job.md)
@@ -37,6 +44,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The counts for an estimate made long texts for rows that a join drops](bug-counting-repeats-text.md)
 - [A gateway that was cut off from the cluster kept its clients waiting, and said that it was ready](bug-cut-off-gateway.md)
 - [A damaged bzip2 file was loaded in part](bug-damaged-bz2-loads-in-part.md)
+- [A disk that damaged a cell's files gave the code `FAILED`](bug-damaged-cell-is-plain-failure.md)
+- [With three storage machines, a damaged copy was never mended](bug-damaged-copy-never-mended.md)
 - [One flipped bit in a Parquet footer of the embedded store invented rows](bug-damaged-footer-invents-rows.md)
 - [Two kinds of damaged Parquet file were loaded](bug-damaged-parquet-is-loaded.md)
 - [Damage to Spark's own scratch files gave wrong answers](bug-damaged-scratch-files.md)
@@ -44,12 +53,15 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A field's name, a field's comment or a variant could become an operator's SQL](bug-data-became-sql.md)
 - [A filter on a date from 5 to 14 October 1582 skipped its rows](bug-date-filter-in-october-1582.md)
 - [A DISTINCT over more than 2^63 tuples failed with an overflow](bug-distinct-over-too-many-tuples.md)
+- [An early block, or a join under an RDD's `coalesce`, could exhaust its retry budget](bug-early-block-exhausted.md)
+- [A stock client's single cell could be fetched any number of times](bug-early-planned-cell-unbounded.md)
 - [A pad with an empty filler was refused as too large](bug-empty-pad-refused.md)
 - [Text in a query or in its data decided an error's code, and halted a night](bug-error-text-halts-night.md)
 - [Some errors in a group that a join drops were not left to Spark](bug-errors-without-a-class.md)
 - [A query moved its rows although no client had taken its estimate](bug-estimate-told-to-nobody.md)
 - [A join over EXCEPT ALL was told a bound of 10^15](bug-except-all-has-no-bound.md)
 - [EXPLAIN carried out the statement that it was to explain](bug-explain-carries-out-statement.md)
+- [A pass that met an error in a key fetched its input again and again, in no count](bug-failed-pass-fetches-again.md)
 - [After a failover, a result held the files of two runs](bug-failover-mixes-two-runs.md)
 - [A join that was left to Spark after an error failed if its condition read a shared choice](bug-fallback-misses-a-shared-choice.md)
 - [A join that was left to Spark after an error met that error again in a night](bug-fallback-was-reduced.md)
@@ -63,9 +75,11 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A result that could not be written to standard output gave exit code 0](bug-full-stdout-exits-0.md)
 - [A night computed a column for groups that an outer join drops](bug-groups-of-survivors-computed-early.md)
 - [One long query with emoji made a gateway refuse every query until it was restarted](bug-half-a-character-stops-a-gateway.md)
+- [With three storage machines, a half-written copy was never replaced](bug-half-written-copy-never-replaced.md)
 - [A join that only had to wait was refused with `DISK_FULL`](bug-half-written-tiles-count-twice.md)
 - [The size of a cell's hash table overflowed at 2^29 keys](bug-hash-table-overflow.md)
 - [On a secure cluster, anyone who reached HDFS could read every table, make an operator and delete loads](bug-hdfs-believes-strangers.md)
+- [A heap that had room could be reported as full](bug-heap-with-room-looks-full.md)
 - [A load of `{a,_b}.csv` left `_b.csv` out](bug-hidden-name-in-braces.md)
 - [A load of `[_a]*` or `{a,\_b}` left `_b` out](bug-hidden-name-in-brackets.md)
 - [A few unfinished requests silenced a supervisor, and so made its machine look lost](bug-idle-connections-silence-a-supervisor.md)
@@ -78,6 +92,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A healthy gateway was killed a minute after a cut had healed](bug-late-disconnection-kills-successor.md)
 - [A lost layout was built again for a query that had been told nothing of it](bug-layout-outside-estimate.md)
 - [Changing a limit at one gateway brought back a token that was revoked at another](bug-limit-revives-a-token.md)
+- [A database that changed between two readings lost a join's rows](bug-live-source-read-twice.md)
 - [After a backup was restored, a load was acknowledged and saved nothing](bug-load-after-a-restore.md)
 - [A saved load ended with exit code 1 if its reply was damaged](bug-load-saved-but-exit-1.md)
 - [The check of local rows refused honest slices, and passed offsets that run backwards](bug-local-rows-misjudged.md)
@@ -88,8 +103,10 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The loss of every copy of stored rows had no error code](bug-lost-copies-have-no-code.md)
 - [A lost data file gave FAILED and not CORRUPT_STORE](bug-lost-data-file-has-no-code.md)
 - [A machine that was lost twice could exhaust the retry budget](bug-machine-lost-twice.md)
+- [A join's RDD had no reserve after a typed `map`](bug-mapped-rdd-lacks-reserve.md)
 - [An error in measuring a small input stopped a good query](bug-measuring-stops-the-query.md)
 - [Three things grew with the data outside any budget](bug-memory-that-nobody-reserved.md)
+- [No NameNode led again after their port was changed](bug-moved-namenode-never-leads.md)
 - [A correlated LIMIT counted the rows of several outer rows together](bug-nested-correlated-limits.md)
 - [A new master could kill the executor of a healthy worker](bug-new-master-kills-executors.md)
 - [In a night, a floating sum did not equal its own maximum](bug-night-float-sum-differs-from-itself.md)
@@ -105,10 +122,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [In a night, a comparison with a scalar subquery lost rows at a change of the clocks](bug-night-subquery-at-clock-change.md)
 - [In a night, a subquery that Spark had copied made its arbitrary choice twice](bug-night-subquery-chooses-twice.md)
 - [A resumed night swept away another command's draft, which was then published in part](bug-night-sweeps-live-draft.md)
+- [A night's pin on its version lapsed after a day](bug-nights-pin-lapses.md)
 - [A layout could be too large to build again after one loss](bug-no-room-to-rebuild.md)
 - [A join lost rows if one column was two of its keys, under two names](bug-one-column-two-keys.md)
 - [Rows that cannot be computed again kept one copy beside a living peer](bug-one-copy-beside-a-living-peer.md)
 - [One full disk could drive every executor away](bug-one-full-disk-drives-executors-away.md)
+- [A lost executor mixed two attempts at one group's list or choice](bug-one-group-mixes-two-attempts.md)
 - [The loss of the mapper of one large split exhausted the retry budget](bug-one-large-split.md)
 - [One lost executor failed a join that reads other joins](bug-one-loss-under-nested-joins.md)
 - [One old disk could stop the cluster for good](bug-one-old-disk-stops-the-cluster.md)
@@ -117,6 +136,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [With --pairwise, Spark's own wrong answers were published as complete](bug-pairwise-has-sparks-wrong-answers.md)
 - [Parquet files in `column=value` folders were left out or given other values](bug-parquet-partition-folders.md)
 - [Columns of Parquet files were lost or altered in a load](bug-parquet-values-altered.md)
+- [The test of the planning limit failed on a fast machine](bug-parsing-test-finishes-in-time.md)
 - [A negative parameter started a comment, and a timestamp moved by an hour](bug-pasted-parameter-changed-meaning.md)
 - [Stored rows waited for a peer that had gone](bug-peer-that-has-gone.md)
 - [After a restore, an old pin made `expire` fail](bug-pin-outlives-a-restore.md)
@@ -129,12 +149,15 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The guard against a deadlock of the Python tests had no effect](bug-python-tests-deadlock.md)
 - [`""` became NULL in a numeric CSV column, and a very large upload ran out of blocks](bug-quoted-empty-field-and-long-uploads.md)
 - [A lost executor lost and repeated rows that were shuffled by a random value](bug-random-shuffle-loses-rows.md)
+- [`randomSplit` of a join lost and repeated rows beside a column that changes](bug-random-split-of-changing-values.md)
 - [`randomSplit` of a join's groups lost and repeated rows](bug-random-split-of-groups.md)
 - [`randomSplit` of a join lost and repeated rows that differed only in a map](bug-random-split-of-maps.md)
 - [`randomSplit` of a join lost and repeated rows if one split dropped a map](bug-random-split-of-pruned-maps.md)
 - [A join's RDD lost and repeated rows when it was repartitioned and an executor died](bug-rdd-repartition-after-a-loss.md)
 - [Two readers of a join's RDD lost its rows, or waited for each other](bug-readers-wait-for-each-other.md)
 - [A value that was refused as too large became a null](bug-refusal-became-null.md)
+- [The status let a worker's disk go before any of its blocks was copied](bug-removed-worker-not-yet-missed.md)
+- [The steps for removing a worker could change the coordinators](bug-removing-a-worker-moves-coordinators.md)
 - [A repeated column took the name of another](bug-renamed-column-takes-a-name.md)
 - [A replaced token still worked on a call that had been opened before](bug-replaced-token-still-works.md)
 - [A client that had all its rows was told that its query still ran](bug-report-says-running.md)
@@ -145,9 +168,11 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The folders above a result were not synced](bug-result-folders-not-synced.md)
 - [A resumed night published one result inside another](bug-results-nest.md)
 - [A resumed night kept the results of another store, time zone or setting](bug-resumed-night-keeps-foreign-results.md)
+- [A revoked user's sessions counted against a new user of that name](bug-revoked-sessions-count-against-namesake.md)
 - [An analyst could run shell commands on the executors through an argument of `rings`](bug-rings-window-runs-commands.md)
 - [A ROLLUP over a join failed if its input had one column twice](bug-rollup-over-a-repeated-column.md)
 - [An analyst's limit on rows held only for the cube](bug-row-limit-bypassed.md)
+- [A stock client's query moved rows before it had an estimate](bug-rows-move-while-connect-plans.md)
 - [A sample of a join, or any other choice over one, differed between its readers](bug-sample-of-a-join-read-twice.md)
 - [A secure node's scratch folder was open to the machine's other users](bug-scratch-open-to-other-users.md)
 - [A job over a query's RDD ran the join without the session's settings](bug-settings-lost-under-an-rdd.md)
@@ -157,7 +182,9 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The shell lost its session at its second failover](bug-shell-lost-at-second-failover.md)
 - [After a failover the shell read another gateway's view](bug-shell-reads-older-global-view.md)
 - [The shell skipped statements with exit code 0, and ran some that were commented out](bug-shell-splits-scripts-wrongly.md)
+- [A shell stopped at a failover because of another client's global view](bug-shell-stops-for-anothers-view.md)
 - [A query's shuffle files stayed on an executor that had been suspected](bug-shuffle-files-outlive-their-query.md)
+- [A machine that was suspected and then lost could fail a single cell's query](bug-single-cell-exhausted.md)
 - [A full join had a single cell fetch its input twice](bug-single-cell-fetches-twice.md)
 - [The sketches of many splits passed Spark's limit on results](bug-sketches-pass-the-result-limit.md)
 - [A task that failed beside a second reader of a join lost its rows](bug-slices-left-behind-a-second-reader.md)
@@ -176,10 +203,13 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A request went on if its token was replaced before its query began](bug-token-replaced-during-analysis.md)
 - [`network_bytes` left out copies, filters and repeated fetches](bug-traffic-not-counted.md)
 - [A transposed view mixed two versions](bug-transposed-view-mixes-versions.md)
+- [With three storage machines, a block with two damaged copies is never mended](bug-two-damaged-copies-stay.md)
 - [A path with `..` after a link loaded another file](bug-two-dots-after-a-link.md)
 - [Over 2 GiB of strings in a cell overflowed an int](bug-two-gigabytes-of-strings-in-a-cell.md)
 - [Two views of one folder, listed at different times, were joined as one source](bug-two-listings-of-one-folder.md)
 - [Two nights that began together at one URL read two versions](bug-two-nights-share-one-folder.md)
+- [One query read two versions of a Delta table](bug-two-versions-of-a-delta-table.md)
+- [The loss of the mapper of several large splits exhausted the retry budget](bug-unequal-mappers-exhausted.md)
 - [After a failover, a shell's unpin() left the version held](bug-unpin-after-a-failover.md)
 - [A hub that the sample missed exhausted the heap](bug-unsampled-hub.md)
 - [During a rolling upgrade a gateway ran with executors of another build](bug-upgrade-mixes-builds.md)
@@ -187,6 +217,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [An upload was swept away half-way, and the rest of it was acknowledged](bug-upload-swept-half-way.md)
 - [A VARIANT variable changed its type in a failover](bug-variant-variable-changes-type.md)
 - [A pinned session read the latest version through a temporary view or a SQL function](bug-view-ignores-the-pin.md)
+- [`cluster status --wait` succeeded on a cluster that was not whole](bug-wait-succeeds-when-not-whole.md)
+- [A cluster was called whole between two tries to copy a block](bug-whole-between-two-tries.md)
 - [A cluster was called whole while a retired machine had the only copies](bug-whole-while-copies-are-gone.md)
 - [A table of long texts was broadcast](bug-wide-rows-are-copied.md)
 - [Survivors that could never be fetched were computed again without end](bug-wide-survivors-loop.md)
@@ -200,13 +232,14 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Bounds, however they are spelled](bounds.md)
 - [What a reduced query promises before its first pass](ceilings.md)
 - [The check of the first fixes after the audit](check-of-the-first-fixes.md)
+- [The check of the fourth fixes after the audit](check-of-the-fourth-fixes.md)
 - [The check of the second fixes after the audit](check-of-the-second-fixes.md)
 - [The check of the third fixes after the audit](check-of-the-third-fixes.md)
 - [Keys that collide](colliding-keys.md)
 - [Computed inputs as temporary tables](computed-tables.md)
 - [Other people's tests](conformance.md)
 - [What a night's query costs apart from its join](cost-of-a-query.md)
-- [What the fixes cost the layered night](cost-of-the-fixes.md)
+- [What the fixes cost the nights](cost-of-the-fixes.md)
 - [CSV: exact values, and the number of the bad line](csv.md)
 - [Equal queries run once](equal-queries.md)
 - [What the estimate means for a query of several blocks](estimates-of-several-blocks.md)
