@@ -10,10 +10,13 @@ applied to the partners of another. After a lost executor, the tiles' checksums 
 
 **Fix.** `Repeatability` trusts only files, load versions and tables that tell their version. An input that reads any other source is read once and stored.
 
-A tester who read that fix lost the rows again through `createDataFrame(jdbc.rdd)`. A third did so with a function that asks the database for each element of a collection.
-An RDD is now trusted only if it is a checkpoint or a bare collection.
+A tester who read that fix lost the rows again through `createDataFrame(jdbc.rdd)`. An RDD is now trusted only if all its rows come from collections, Spark's scans of files, and checkpoints.
 
-**Test.** `ArbitraryChoicesTest.aSourceThatHasNoVersionIsReadOnce`.
+A third tester lost rows with a function that asks the database for each element of a collection. So the rows of every RDD are kept, on disk if need be, for all of a join's passes.
+They have one copy, and so are read again after a loss, which is the known issue `changing-rdd-read-again`. We tried storing every RDD on two executors, and undid that:
+such an input cannot be counted beforehand, so every query of a DataFrame that PySpark has made from a list would have had an estimate of 10^15.
 
-**Cost.** Such an input is stored on two executors, and its query's first estimate is a bound. That also holds for a source that does not change and does not say so, and for a DataFrame that is made from an RDD, as PySpark's `createDataFrame` makes one on a Spark of your own.
+**Test.** `ArbitraryChoicesTest.aSourceThatHasNoVersionIsReadOnce` and `whatAnRddsFunctionGivesIsKeptForAllPasses`.
+
+**Cost.** Such an input is stored on two executors, and its query's first estimate is 10^15, since no count would hold for the next reading. That also holds for a source that does not change and does not say so.
 It was not timed. The store's tables and files are not affected.

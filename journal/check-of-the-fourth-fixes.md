@@ -26,7 +26,7 @@ The runs with seeds 71003 and 72002 had queries of the testers' own, for which t
 - **Failures:** [a damaged cell's code](bug-damaged-cell-is-plain-failure.md), and the known issues `limit-waits-for-an-earlier-block` and `explain-reserve-differs`.
 
 Other testers then read each group of fixes, and found that most had missed a sibling. One fix had made a new wrong answer: an uncached view moved to a folder's newer files. These were fixed in turn,
-but for the known issues `small-split-exhausted` and `two-damaged-copies-stay`.
+but for the known issues `changing-rdd-read-again`, `small-split-exhausted` and `two-damaged-copies-stay`.
 
 ## Tests that were changed
 

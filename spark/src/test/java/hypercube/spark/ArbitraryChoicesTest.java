@@ -1,9 +1,11 @@
 package hypercube.spark;
 
 import static org.apache.spark.sql.functions.udf;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.testing.KnownIssue;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,11 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF0;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.StructType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -259,14 +264,49 @@ class ArbitraryChoicesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"live", "fetched"})
+    @ValueSource(strings = {"live", "live_rdd"})
     void aSourceThatHasNoVersionIsReadOnce(String name) {
         var live = spark.read().format(LiveTable.class.getName()).load();
-        var rows = name.equals("live") ? live : spark.createDataFrame(live.rdd(), live.schema());
-        rows.createOrReplaceTempView(name);
+        (name.equals("live") ? live : spark.createDataFrame(live.rdd(), live.schema())).createOrReplaceTempView(name);
         assertEachIdOnceThoughAnExecutorDies(
                 "SELECT crash_once(l.id + a.id - l.partner) AS id FROM %s l JOIN acc a ON a.id = l.partner"
                         .formatted(name));
+    }
+
+    /** In the executors' own cache a split might find no room, and the function would then be asked again. */
+    @Test
+    void whatAnRddsFunctionGivesIsKeptForAllPasses() {
+        defineFetched();
+        try (var query = Hypercube.scope(spark)) {
+            var before = Set.copyOf(JavaSparkContext.fromSparkContext(spark.sparkContext())
+                    .getPersistentRDDs()
+                    .keySet());
+            spark.sql("SELECT l.id FROM fetched l JOIN acc a ON a.id = l.partner")
+                    .queryExecution()
+                    .toRdd();
+            assertTrue(JavaSparkContext.fromSparkContext(spark.sparkContext()).getPersistentRDDs().entrySet().stream()
+                    .anyMatch(kept -> !before.contains(kept.getKey())
+                            && kept.getValue().getStorageLevel().useDisk()));
+        }
+    }
+
+    @Test
+    @KnownIssue(name = "changing-rdd-read-again", failsWith = "The RDD was read again")
+    void andOutlivesAnExecutor() {
+        defineFetched();
+        assertDoesNotThrow(
+                () -> assertEachIdOnceThoughAnExecutorDies(
+                        "SELECT crash_once(l.id + a.id - l.partner) AS id FROM fetched l JOIN acc a ON a.id = l.partner"),
+                "The RDD was read again");
+    }
+
+    /** Its function gives other rows each time, as one that asks a database may. */
+    private static void defineFetched() {
+        var rows = spark.range(0, 200_000, 1, 16)
+                .javaRDD()
+                .map(id -> RowFactory.create(id, ThreadLocalRandom.current().nextLong(200_000)));
+        spark.createDataFrame(rows, StructType.fromDDL("id BIGINT, partner BIGINT"))
+                .createOrReplaceTempView("fetched");
     }
 
     /** Returns the file that the function leaves when it kills its executor. */

@@ -39,10 +39,10 @@ import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.catalyst.InternalRow;
-import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
 import org.apache.spark.sql.classic.Dataset;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.SQLExecution;
@@ -480,15 +480,13 @@ class ChangingExecutorsTest {
         var scheduler = new SparkSchedulerState(spark.sparkContext());
         var placed = places.stream()
                 .map(executor -> new Tuple2<>(
-                        (InternalRow) new GenericInternalRow(new Object[] {7L}),
+                        RowFactory.create(7L),
                         CollectionConverters.asScala(List.of(scheduler.locationOf("127.0.0.1", executor)))
                                 .toSeq()))
                 .toList();
         var rows = spark.sparkContext()
-                .makeRDD(
-                        CollectionConverters.asScala(placed).toSeq(),
-                        ClassTag$.MODULE$.<InternalRow>apply(InternalRow.class));
-        var scan = (LogicalRDD) spark.createDataFrame(spark.range(0).toDF().rdd(), StructType.fromDDL("id BIGINT"))
+                .makeRDD(CollectionConverters.asScala(placed).toSeq(), ClassTag$.MODULE$.<Row>apply(Row.class));
+        var scan = (LogicalRDD) spark.createDataFrame(rows, StructType.fromDDL("id BIGINT"))
                 .queryExecution()
                 .analyzed();
         var session = (org.apache.spark.sql.classic.SparkSession) spark;
@@ -496,7 +494,7 @@ class ChangingExecutorsTest {
                 spark.range(10_000_000).queryExecution().optimizedPlan().stats());
         var sized = new LogicalRDD(
                 scan.output(),
-                rows,
+                scan.rdd(),
                 scan.outputPartitioning(),
                 scan.outputOrdering(),
                 false,

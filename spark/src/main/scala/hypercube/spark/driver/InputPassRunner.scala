@@ -17,6 +17,7 @@ import hypercube.spark.recognise.{FlattenedJoins, JoinSource, MultiJoin, Repeata
 import hypercube.spark.scope.{LeasedRdd, QueryScope, ScratchLease}
 import org.apache.spark.rdd.{RDD, UnionRDD}
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.{ExternalRDD, LogicalRDD}
 import org.apache.spark.sql.hypercube.ReplicatedRdd
 import org.apache.spark.storage.StorageLevel
 import org.apache.spark.{SparkContext, TaskContext}
@@ -196,7 +197,9 @@ private final class InputPassRunner(
 
   private def open(source: JoinSource): OpenedSource = {
     val scan = InputScans.rows(session, source.plan, source.scanned, source.hint)
-    if (Repeatability.isPlain(source.plan)) new OpenedSource(scan, InputCaching.ForJoin(scan.id, None))
+    // An RDD may run a function that asks a database, so its rows must not be dropped between two passes.
+    val readsAnRdd = source.plan.exists(node => node.isInstanceOf[LogicalRDD] || node.isInstanceOf[ExternalRDD[_]])
+    if (Repeatability.isPlain(source.plan) && !readsAnRdd) new OpenedSource(scan, InputCaching.ForJoin(scan.id, None))
     else if (!Repeatability.isRepeatable(source.plan)) {
       new OpenedSource(ReplicatedRdd.of(limit.chargedForStoring(scan), scope.onDiscard)(_.size), InputCaching.BySpark)
     } else {

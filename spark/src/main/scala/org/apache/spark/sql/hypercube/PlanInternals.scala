@@ -2,7 +2,7 @@ package org.apache.spark.sql.hypercube
 
 import hypercube.spark.recognise.OptimizerBarrier
 import org.apache.spark.SparkEnv
-import org.apache.spark.rdd.{DeterministicLevel, ParallelCollectionRDD, RDD}
+import org.apache.spark.rdd.{CheckpointRDD, DeterministicLevel, EmptyRDD, ParallelCollectionRDD, RDD}
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.trees.TreePattern.{LIMIT, OFFSET}
@@ -10,6 +10,7 @@ import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.adaptive.BroadcastQueryStageExec
 import org.apache.spark.sql.execution.columnar.InMemoryRelation
+import org.apache.spark.sql.execution.datasources.FileScanRDD
 import org.apache.spark.sql.execution.{QueryExecution, SparkPlan}
 import org.apache.spark.sql.types.ObjectType
 import org.apache.spark.storage.BroadcastBlockId
@@ -44,8 +45,11 @@ object PlanInternals {
   /** Whether a partition that is computed again may give its rows in another order. */
   def isUnordered(rdd: RDD[_]): Boolean = rdd.outputDeterministicLevel != DeterministicLevel.DETERMINATE
 
-  /** Whether it is a checkpoint or a bare collection. Any other RDD may run a function that asks a database. */
-  def readsFixedData(rdd: RDD[_]): Boolean = rdd.checkpointData.isDefined || rdd.isInstanceOf[ParallelCollectionRDD[_]]
+  /** Whether all its rows come from collections, files and checkpoints. */
+  def readsFixedData(rdd: RDD[_]): Boolean = rdd match {
+    case _: ParallelCollectionRDD[_] | _: FileScanRDD | _: CheckpointRDD[_] | _: EmptyRDD[_] => true
+    case _ => rdd.dependencies.nonEmpty && rdd.dependencies.forall(parent => readsFixedData(parent.rdd))
+  }
 
   /** The size of one copy of a broadcast that has been made, as it travels: serialised and compressed. */
   def sentBytes(stage: BroadcastQueryStageExec): Long = {
