@@ -31,7 +31,7 @@ but for the known issues `changing-rdd-read-again`, `small-split-exhausted` and 
 ## Tests that were changed
 
 A second reader found the checker's and the fuzzers' holding of the first estimate at least as strict as before. The checker would pass in silence if no audit log were there.
-The test that replaced that of [unequal mappers](bug-unequal-mappers-exhausted.md) is weaker in one way: it would pass if the fetcher ignored its limit.
+One also found [the parser's test](bug-parsing-test-finishes-in-time.md) stricter than before. The test that replaced that of [unequal mappers](bug-unequal-mappers-exhausted.md) is weaker in one way: it would pass if the fetcher ignored its limit.
 
 ## Leads that nobody has followed
 

@@ -41,6 +41,9 @@ class ArbitraryChoicesTest {
     private static final String TOP = "SELECT id FROM acc ORDER BY risk DESC LIMIT 100";
     private static SparkSession spark;
 
+    /** Each executor has its own. */
+    private static volatile boolean hasFetchedHere;
+
     @TempDir
     static Path folder;
 
@@ -294,17 +297,21 @@ class ArbitraryChoicesTest {
     @KnownIssue(name = "changing-rdd-read-again", failsWith = "The RDD was read again")
     void andOutlivesAnExecutor() {
         defineFetched();
-        assertDoesNotThrow(
-                () -> assertEachIdOnceThoughAnExecutorDies(
-                        "SELECT crash_once(l.id + a.id - l.partner) AS id FROM fetched l JOIN acc a ON a.id = l.partner"),
-                "The RDD was read again");
+        UDF0<Boolean> hasFetched = () -> hasFetchedHere;
+        spark.udf()
+                .register("has_fetched", udf(hasFetched, DataTypes.BooleanType).asNondeterministic());
+        var ids = """
+                SELECT if(has_fetched(), crash_once(l.id + a.id - l.partner), l.id) AS id
+                FROM fetched l JOIN acc a ON a.id = l.partner""";
+        assertDoesNotThrow(() -> assertEachIdOnceThoughAnExecutorDies(ids), "The RDD was read again");
     }
 
     /** Its function gives other rows each time, as one that asks a database may. */
     private static void defineFetched() {
-        var rows = spark.range(0, 200_000, 1, 16)
-                .javaRDD()
-                .map(id -> RowFactory.create(id, ThreadLocalRandom.current().nextLong(200_000)));
+        var rows = spark.range(0, 200_000, 1, 16).javaRDD().map(id -> {
+            hasFetchedHere = true;
+            return RowFactory.create(id, ThreadLocalRandom.current().nextLong(200_000));
+        });
         spark.createDataFrame(rows, StructType.fromDDL("id BIGINT, partner BIGINT"))
                 .createOrReplaceTempView("fetched");
     }
