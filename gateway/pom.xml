@@ -20,11 +20,11 @@
       <artifactId>hypercube-store</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- Both the server and the JVM client. -->
+    <!-- Both the server and the JVM client. It has no 4.1.4; with a newer one, PositionalParameters must go. -->
     <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-connect_2.13</artifactId>
-      <version>${spark.version}</version>
+      <version>4.1.3</version>
       <exclusions>
         <exclusion>
           <groupId>org.apache.spark</groupId>
@@ -32,11 +32,11 @@
         </exclusion>
       </exclusions>
     </dependency>
-    <!-- Closing a Connect session touches its classes, and nothing that it depends on. It has no 4.1.3. -->
+    <!-- Closing a Connect session touches its classes, and nothing that it depends on. -->
     <dependency>
       <groupId>org.apache.spark</groupId>
       <artifactId>spark-pipelines_2.13</artifactId>
-      <version>4.1.4</version>
+      <version>${spark.version}</version>
       <exclusions>
         <exclusion>
           <groupId>*</groupId>

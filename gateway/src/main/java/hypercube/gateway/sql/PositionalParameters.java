@@ -12,21 +12,23 @@ import org.apache.spark.connect.proto.SQL;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.parser.ParameterContext;
 import org.apache.spark.sql.catalyst.parser.PositionalParameterContext;
+import org.apache.spark.sql.classic.SparkSession;
+import org.apache.spark.sql.connect.planner.SparkConnectPlanner;
 import org.sparkproject.connect.protobuf.Message;
 import scala.Tuple2;
 import scala.collection.immutable.Map;
 
 /**
- * Gives each {@code ?} its own value. Spark 4.1.3 puts the values into a map under the names {@code _pos_0},
- * {@code _pos_1} and so on, and hands the parser that map's values, which are in the order of a hash if there are
- * more than four.
+ * Gives each {@code ?} its own value. The planner of Spark Connect 4.1.3 puts the values into a map under the names
+ * {@code _pos_0}, {@code _pos_1} and so on, and hands the parser that map's values, which are in the order of a hash if
+ * there are more than four. A session that calls the parser itself, as it does for a command, keeps them in order.
  */
 public final class PositionalParameters {
     private static final int KEPT_IN_ORDER = 4;
 
     private PositionalParameters() {}
 
-    /** Values in the field of Spark 3's clients come in order or not, and the parser cannot tell which. */
+    /** Values in the field of Spark 3's clients come in order, but the parser cannot tell them from the others. */
     public static void checkRequest(Message request) {
         RequestWalker.forEachMessage(request, message -> {
             if (message instanceof SQL sql && deprecatedValues(sql) > KEPT_IN_ORDER) {
@@ -39,7 +41,7 @@ public final class PositionalParameters {
     }
 
     static ParameterContext inOrder(ParameterContext context) {
-        if (!(context instanceof PositionalParameterContext positional)) {
+        if (!(context instanceof PositionalParameterContext positional) || !isCalledByConnect()) {
             return context;
         }
         List<Expression> given = List.copyOf(asJava(positional.params()));
@@ -52,6 +54,14 @@ public final class PositionalParameters {
             ordered[position] = given.get(next++);
         }
         return new PositionalParameterContext(asScala(List.of(ordered)).toSeq());
+    }
+
+    private static boolean isCalledByConnect() {
+        return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+                .walk(frames -> frames.map(StackWalker.StackFrame::getDeclaringClass)
+                        .filter(caller -> caller == SparkSession.class || caller == SparkConnectPlanner.class)
+                        .limit(1)
+                        .anyMatch(caller -> caller == SparkConnectPlanner.class));
     }
 
     private static int deprecatedValues(SQL sql) {
