@@ -2,6 +2,7 @@ package hypercube.gateway.sql;
 
 import hypercube.gateway.GatewaySetting;
 import hypercube.spark.HypercubeExtension;
+import hypercube.spark.fixes.SafeSettings;
 import hypercube.spark.fixes.SparkFixesExtension;
 import hypercube.spark.limits.GreedyTaskPlugin;
 import hypercube.spark.limits.ValueLimitsExtension;
@@ -41,10 +42,6 @@ public final class DriverSettings {
             // off while only a shuffle's writer can check its index, as the same entry tells.
             Map.entry("spark.shuffle.readHostLocalDisk", "false"),
             Map.entry("spark.hadoop.fs.hdfs.impl", VerifiedHdfs.class.getName()),
-            // On, it saves a shuffle after some unions, a gain that we have not measured. But Spark can lose rows
-            // when it relies on the partitioning of a union whose exchanges it reuses. Turn it on only with a Spark
-            // that answers seed 7303031 of journal/fuzzing.md rightly.
-            Map.entry("spark.sql.unionOutputPartitioning", "false"),
             // On, it saves some fetches over the network, a gain that we have not measured and that has no journal
             // entry. A final aggregate is small, and must not wait for a slot on a machine that is joining another
             // cell. Turn it on only where Spark's own large shuffles are most of the work.
@@ -79,6 +76,7 @@ public final class DriverSettings {
 
     public static SparkConf addTo(SparkConf conf) {
         DEFAULTS.forEach(conf::setIfMissing);
+        SafeSettings.addTo(conf);
         // Kryo cannot write the records that loads and results are described by. Rows never pass through either.
         conf.set("spark.serializer", JavaSerializer.class.getName());
         conf.set(

@@ -21,10 +21,12 @@ import org.apache.spark.sql.internal.SQLConf
 class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     PlanInternals.avoidCteIdClashes()
+    extensions.injectHintResolutionRule(session => new SafeSettings.AddToSession(() => session.sessionState.conf))
     extensions.injectPlanNormalizationRule(_ => KeepFloatingPointOrder)
     extensions.injectPlanNormalizationRule(_ => KeepCorrelationUnderLimit)
     extensions.injectPlanNormalizationRule(session => new KeepSubqueriesAboveLimit(session.asInstanceOf[SparkSession]))
     extensions.injectOptimizerRule(_ => KeepFloatingPointOrder)
+    extensions.injectOptimizerRule(_ => NullSafeJoinKeys)
     extensions.injectPreCBORule(_ => HideRowCountOfOffset)
     extensions.injectPreCBORule(_ => KeepListingsApart)
     extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)

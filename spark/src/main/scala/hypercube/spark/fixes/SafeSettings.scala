@@ -1,0 +1,54 @@
+package hypercube.spark.fixes
+
+import org.apache.spark.SparkConf
+import org.apache.spark.sql.catalyst.optimizer.{OptimizeJoinCondition, PushProjectionThroughLimitAndOffset}
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.internal.SQLConf
+
+/**
+ * Turns off those of Spark's optimisations that give wrong answers. Turn one on again only with a Spark that answers
+ * its case in `SafeSettingsTest` rightly by itself. See journal/bug-sparks-unsafe-optimisations.md.
+ */
+object SafeSettings {
+  private val ExcludedRules: Seq[Rule[LogicalPlan]] = Seq(
+    // On, it gives a join a null-safe key, also under a NOT. NullSafeJoinKeys does so where that is right.
+    OptimizeJoinCondition,
+    // On, it can save a LIMIT's shuffle, but a subquery that it moves below a top-N costs that its sort.
+    PushProjectionThroughLimitAndOffset
+  )
+
+  private val Defaults: Map[String, String] = Map(
+    // On, it saves an anti join where both sides read one table, but matches their columns by name.
+    "spark.sql.optimizer.replaceExceptWithFilter" -> "false",
+    // On, it thins scans of over 10 GB below Spark's own joins, but hashes a collated key by its bytes.
+    "spark.sql.optimizer.runtime.bloomFilter.enabled" -> "false",
+    // On, it saves a shuffle after some unions, but loses rows where their exchanges are reused. The case is seed
+    // 7303031 of journal/fuzzing.md.
+    "spark.sql.unionOutputPartitioning" -> "false"
+  )
+
+  /** Gives the settings to every session of a Spark that is about to start. */
+  def addTo(conf: SparkConf): SparkConf = conf.setAll(missingFrom(conf.getOption))
+
+  /** Gives them to a session as it analyses a query, since an extension has no say in how a session starts. */
+  private[fixes] final class AddToSession(settings: () => SQLConf) extends Rule[LogicalPlan] {
+    override def apply(plan: LogicalPlan): LogicalPlan = {
+      if (SparkFixesExtension.appliesTo(plan)) {
+        val session = settings()
+        missingFrom(name => Option.when(session.contains(name))(session.getConfString(name)))
+          .foreach { case (name, value) => session.setConfString(name, value) }
+      }
+      plan
+    }
+  }
+
+  /** A setting that the user has made stays, and so do the rules that the user excludes. */
+  private def missingFrom(valueOf: String => Option[String]): Map[String, String] = {
+    val exclusions = SQLConf.OPTIMIZER_EXCLUDED_RULES.key
+    val excluded = valueOf(exclusions).toSeq.flatMap(_.split(',')).map(_.trim)
+    val more = ExcludedRules.map(_.ruleName).diff(excluded)
+    Defaults.filter { case (name, _) => valueOf(name).isEmpty } ++
+      Option.when(more.nonEmpty)(exclusions -> (excluded ++ more).mkString(","))
+  }
+}
