@@ -47,6 +47,13 @@
       <version>5.14.5</version>
       <scope>test</scope>
     </dependency>
+    <!-- testing/run finds and runs the classes with it. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <version>1.14.5</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
