@@ -35,12 +35,19 @@
           <classifier>tests</classifier>
           <scope>test</scope>
         </dependency>
+        <!-- This test jar could not be had for 4.1.4. Catalyst itself comes with hypercube-spark. -->
         <dependency>
           <groupId>org.apache.spark</groupId>
           <artifactId>spark-catalyst_2.13</artifactId>
-          <version>${spark.version}</version>
+          <version>4.1.3</version>
           <classifier>tests</classifier>
           <scope>test</scope>
+          <exclusions>
+            <exclusion>
+              <groupId>*</groupId>
+              <artifactId>*</artifactId>
+            </exclusion>
+          </exclusions>
         </dependency>
         <dependency>
           <groupId>org.apache.spark</groupId>
