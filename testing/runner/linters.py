@@ -37,11 +37,15 @@ def files_to_lint(under: Sequence[Path]) -> list[Path]:
 
 
 def is_test(path: Path) -> bool:
-    return "/src/test/" in project.relative(path) or path.match("test_*.py") or path.match("*_test.py")
+    return "/src/test/" in project.relative(path) or project.is_python_test(path)
+
+
+def has_pom(module: str) -> bool:
+    return (ROOT / module / "pom.xml").exists()
 
 
 def javac(module: str, files: list[Path], output: str) -> Iterator[Command]:
-    class_path = os.pathsep.join(project.class_path(module))
+    class_path = os.pathsep.join(project.class_path(module)) if has_pom(module) else output
     yield [project.jdk_tool("javac"), f"-J{QUICK_START}", *JAVAC_OPTIONS, "-cp", class_path, "-d", output, *files]
 
 
@@ -69,7 +73,8 @@ def commands(files: list[Path], output: str) -> Iterator[Command]:
 
 
 def compile_modules_of(files: list[Path]) -> None:
-    if modules := {project.module_of(path) for path in files if language_of(path) != "python"}:
+    folders = {project.module_of(path) for path in files if language_of(path) != "python"}
+    if modules := sorted(filter(has_pom, folders)):
         project.maven("--projects", ",".join(modules), "--also-make", "test-compile", *project.WRITE_CLASS_PATHS)
 
 
