@@ -1,8 +1,8 @@
 """DuckDB's answers and times for one data set, kept on disk so that DuckDB runs each query only once.
 
 Each query has a JSON file that is named by a hash of its text. It holds the number of rows, a digest of them that does
-not depend on their order, and DuckDB's seconds and CPU seconds for each number of cores. A small answer is also kept as
-Parquet, which lets a failed check say which rows differ.
+not depend on their order, and DuckDB's seconds, CPU seconds and join order for each number of cores. A small answer is
+also kept as Parquet, which lets a failed check say which rows differ.
 """
 
 import functools
@@ -49,6 +49,11 @@ class KeptAnswers:
             print(f"WRONG {result}: {fault}")
         return not fault
 
+    def release_memory(self):
+        """Drops DuckDB's tables. They are loaded again if it has to answer another query."""
+        if loaded := vars(self).pop("_oracle", None):
+            loaded.db.close()
+
     def _fault(self, sql, result):
         if not any(result.glob("*.parquet")):
             return "there is no result"
@@ -74,13 +79,13 @@ class KeptAnswers:
         rows, digest = summarise(self._oracle.db, "answer")
         if rows <= MOST_ROWS_KEPT:
             self._oracle.db.execute(f"COPY answer TO '{self._file(sql, 'parquet')}'")
-        facts = {"sql": sql, "rows": rows, "digest": digest, "costs": costs, "duckdb": duckdb.__version__}
+        facts = {"sql": sql, "rows": rows, "digest": digest, "best_runs": costs, "duckdb": duckdb.__version__}
         unfinished = self._file(sql, f"{os.getpid()}.tmp")
         unfinished.write_text(json.dumps(facts))
         unfinished.replace(self._file(sql, "json"))
 
     def _costs(self, sql):
-        kept = self._read(sql).get("costs", {}) if self.has(sql) else {}
+        kept = self._read(sql).get("best_runs", {}) if self.has(sql) else {}
         return {cores: oracle.Cost(*cost) for cores, cost in kept.items()}
 
     def _read(self, sql):

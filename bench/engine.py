@@ -6,46 +6,44 @@ import os
 import shutil
 import subprocess
 import sys
+import threading
+import time
 from pathlib import Path
 
-LAUNCHER = Path(__file__).resolve().parent.parent / "hypercube"
+ROOT = Path(__file__).resolve().parent.parent
+JAVA = Path(os.environ["JAVA_HOME"], "bin", "java") if os.environ.get("JAVA_HOME") else Path("java")
 QUERIES = Path(__file__).resolve().parent / "queries"
 
 
 class Engine:
-    def __init__(self, place, work, settings=()):
-        self.place = place
+    """The ./hypercube of the checkout `root`."""
+
+    def __init__(self, place, work, settings=(), root=ROOT):
+        self.place, self.launcher, self.deadline = place, root / "hypercube", None
         self.log = work / "hypercube.log"
         self.settings = [word for setting in settings for word in ("--set", setting)]
 
-    def start(self, *words):
+    def start(self, *words, java_options=""):
         """Starts a command, for `finish` to wait for."""
         settings = self.settings if words[0] in ("query", "night") else []
-        command = [str(word) for word in (LAUNCHER, *words, *settings, *self.place, "--json")]
-        self.log.parent.mkdir(parents=True, exist_ok=True)
-        with self.log.open("a") as log:
-            print("$", *command, file=log, flush=True)
-            return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=log)
+        return self._launch(*words, *settings, *self.place, "--json", stdin=subprocess.DEVNULL, java_options=java_options)
 
     def finish(self, process):
-        output = process.communicate()[0]
-        if process.returncode:
-            error = json.loads(output).get("error") if output else None
-            sys.exit(f"`hypercube {process.args[1]}` ended with {process.returncode}: {error}. See {self.log}.")
-        return json.loads(output)
+        return json.loads(self.output(process))
 
     def run(self, *words):
         return self.finish(self.start(*words))
 
     def shell(self, statements):
         """Runs them all in one session, and gives the rows of all."""
-        script = ".mode json\n" + "".join(f"{statement};\n" for statement in statements)
-        command = [LAUNCHER, "shell", *self.place]
-        with self.log.open("a") as log:
-            shell = subprocess.run(command, input=script.encode(), stdout=subprocess.PIPE, stderr=log)
-        if shell.returncode:
-            sys.exit(f"`hypercube shell` ended with {shell.returncode}. See {self.log}.")
-        return [row for line in shell.stdout.splitlines() for row in json.loads(line)]
+        output = self.output(self.open_shell(), "".join(f"{statement};\n" for statement in statements).encode())
+        return [row for answer in output.split(b"]\n")[:-1] for row in json.loads(answer + b"]")]
+
+    def open_shell(self):
+        """A shell that answers each statement with a JSON array, which has a line for each row."""
+        shell = self._launch("shell", *self.place, stdin=subprocess.PIPE)
+        shell.stdin.write(b".mode json\n")
+        return shell
 
     def load(self, tables):
         place = tables.place_for(self)
@@ -58,6 +56,45 @@ class Engine:
         if process.returncode and answer.get("error", {}).get("code") != "OUTPUT_EXISTS":
             sys.exit(f"Could not make {out}: {answer}. See {self.log}.")
         return out
+
+    @contextlib.contextmanager
+    def limited_to(self, seconds):
+        """A command that is started in this block is killed once the seconds are over. None sets no limit."""
+        self.deadline = None if seconds is None else time.monotonic() + seconds
+        try:
+            yield
+        finally:
+            self.deadline = None
+
+    def is_late(self):
+        return self.deadline is not None and time.monotonic() >= self.deadline
+
+    def _launch(self, *words, stdin, java_options=""):
+        command = [str(word) for word in (self.launcher, *words)]
+        flags = {"HYPERCUBE_JAVA_OPTIONS": f"{os.environ.get('HYPERCUBE_JAVA_OPTIONS', '')} {java_options}"}
+        self.log.parent.mkdir(parents=True, exist_ok=True)
+        with self.log.open("a") as log:
+            print(time.strftime("%H:%M:%S $"), *command, file=log, flush=True)
+            process = subprocess.Popen(
+                command, bufsize=0, stdin=stdin, stdout=subprocess.PIPE, stderr=log, env=os.environ | flags
+            )
+        if self.deadline:
+            alarm = threading.Timer(self.deadline - time.monotonic(), process.kill)
+            alarm.daemon = True
+            alarm.start()
+        return process
+
+    def output(self, process, script=None):
+        try:
+            output = process.communicate(script)[0]
+        finally:
+            process.kill()  # This benchmark may have been told to stop.
+        if process.returncode and self.is_late():
+            sys.exit(f"`hypercube {process.args[1]}` was stopped at its time limit. See {self.log}.")
+        if process.returncode:
+            error = json.loads(output).get("error") if output.startswith(b"{") else None
+            sys.exit(f"`hypercube {process.args[1]}` ended with {process.returncode}: {error}. See {self.log}.")
+        return output
 
 
 def cores():

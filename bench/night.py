@@ -21,6 +21,7 @@ import machine
 import night_folder
 import tables
 import yardstick
+from workloads import WORKLOADS
 
 
 def add_options(parser):
@@ -47,6 +48,8 @@ Timing = collections.namedtuple("Timing", "seconds rows")
 def measure(options, record):
     if options.cpu_each and (options.machines or options.connect or options.home or options.no_check):
         sys.exit("--cpu-each needs DuckDB, and an embedded store of its own.")
+    if not WORKLOADS[options.workload].newest_day:
+        sys.exit(f"The {options.workload} night has no newest_day in workloads.py. Add one, or use `bench/run race`.")
     with engine.opened(options) as system:
         nights = Nights(system, options, record)
         ours = alternate(nights, options) if options.kill else {"night": nights.time("night")}
@@ -65,14 +68,15 @@ def measure(options, record):
         if not options.no_pairwise:
             compare_with_pairwise(nights, main, victim, options, record)
         if options.cpu_each:
-            folder = record.folder / f"batch-{options.queries}"
-            cpu_seconds = cpu_each.measure(system, folder, record)
+            texts = night_folder.read(record.folder / f"batch-{options.queries}")
+            profiles = cpu_each.measure(system, texts, record.folder / "one-at-a-time", record)
     if not options.no_check:  # Only now, when the engine has left the cores and the memory to DuckDB.
         queries, seconds = yardstick.time_duckdb(record.answers, options)
         record.figure(f"DuckDB on {engine.cores()} cores, {queries} queries: {seconds:.1f} s")
         record.ratio(f"time of {options.queries} queries / DuckDB's of {queries}", main.seconds, [seconds])
     if options.cpu_each:
-        cpu_each.compare(cpu_seconds, folder, record)
+        record.figure("one query at a time, warm:")
+        cpu_each.compare(profiles, texts, record)
 
 
 def alternate(nights, options):
@@ -117,7 +121,7 @@ class Nights:
     def __init__(self, system, options, record):
         self.system, self.options, self.record = system, options, record
         source = tables.of(options)
-        data, payments, today = source.place_for(system), source.payments, source.on_newest_day
+        data, (payments, today) = source.place_for(system), WORKLOADS[options.workload].newest_day
         self.first_version = system.load(source)
         self.waits, self.asked = [], itertools.count()
         self.renewal = [f"{payments}={data}/{payments}"]
@@ -196,7 +200,7 @@ class Nights:
         return report["seconds"][0]
 
     def _write(self, folder, queries):
-        night_folder.write(folder, yardstick.draw(self.options, queries))
+        yardstick.write(self.options, folder, queries)
 
     def _keep_asking(self, ended):
         while not ended.is_set():

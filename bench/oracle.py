@@ -16,8 +16,9 @@ from engine import cores
 # DuckDB's own join order runs out of memory on some rings. The order in which the queries are written never does.
 WRITTEN_ORDER = "SET disabled_optimizers = 'join_order,build_side_probe_side'"
 OWN_ORDER = "SET disabled_optimizers = ''"
+FIRST_TRY_SECONDS = 60
 
-Cost = collections.namedtuple("Cost", "seconds cpu_seconds")
+Cost = collections.namedtuple("Cost", "seconds cpu_seconds order", defaults=[None])
 UNFINISHED = Cost(math.inf, math.inf)
 
 
@@ -49,14 +50,18 @@ class Oracle:
 
     def costs(self, sql, runs):
         """The costs of the better of the written join order and DuckDB's own, which is stopped once it has lost."""
-        written = [self._run(WRITTEN_ORDER, sql) for _ in range(runs)]
-        own = []
-        while len(own) < runs and UNFINISHED not in own:
-            own.append(self._run(OWN_ORDER, sql, give_up_after=max(written).seconds))
-        best = written if UNFINISHED in own else min(written, own, key=statistics.median_low)
-        if UNFINISHED in best:
-            sys.exit(f"DuckDB ran out of memory in both join orders, on:\n{sql}")
-        return best
+        for limit in (FIRST_TRY_SECONDS, math.inf):  # A bad written order must not keep DuckDB's own from being tried.
+            written = self._run_often(WRITTEN_ORDER, sql, runs, limit)
+            own = self._run_often(OWN_ORDER, sql, runs, min(limit, max(written).seconds))
+            if finished := [costs for costs in (written, own) if UNFINISHED not in costs]:
+                return min(finished, key=statistics.median_low)
+        sys.exit(f"DuckDB ran out of memory in both join orders, on:\n{sql}")
+
+    def _run_often(self, order, sql, runs, give_up_after):
+        costs = []
+        while len(costs) < runs and UNFINISHED not in costs:
+            costs.append(self._run(order, sql, give_up_after))
+        return costs
 
     def _run(self, order, sql, give_up_after=math.inf):
         self.db.execute(order)
@@ -66,7 +71,7 @@ class Oracle:
         start, cpu_start = time.perf_counter(), time.process_time()
         try:
             self.db.execute(f"CREATE OR REPLACE TABLE answer AS {sql}")
-            return Cost(time.perf_counter() - start, time.process_time() - cpu_start)
+            return Cost(time.perf_counter() - start, time.process_time() - cpu_start, order)
         except (duckdb.InterruptException, duckdb.OutOfMemoryException):
             return UNFINISHED
         finally:

@@ -51,14 +51,19 @@ class Record:
 
         return KeptAnswers(tables.of(self.options), self.options.duckdb_memory)
 
+    def check(self):
+        """Exits if an answer is wrong."""
+        answers = self.facts["answers"]
+        wrong = [name for name, sql in answers.items() if not self.answers.check(sql, self.folder / name)]
+        if wrong:
+            sys.exit(f"{len(wrong)} of {len(answers)} answers are wrong, so no ratio counts.")
+        print(f"\nAll {len(answers)} answers match DuckDB. They are in {self.folder}.")
+
     def finish(self, checked=True):
         """Prints the ratios, unless an answer is wrong."""
         answers = self.facts["answers"]
         if checked:
-            wrong = [name for name, sql in answers.items() if not self.answers.check(sql, self.folder / name)]
-            if wrong:
-                sys.exit(f"{len(wrong)} of {len(answers)} answers are wrong, so no ratio counts.")
-            print(f"\nAll {len(answers)} answers match DuckDB. They are in {self.folder}.")
+            self.check()
         else:
             print(f"\nNOT CHECKED: {len(answers)} answers. Run `bench/run check {self.folder}`, here or on a copy.")
         print(*self.facts["ratios"], sep="\n")

@@ -3,27 +3,28 @@
 import os
 import shutil
 import sys
-from pathlib import Path
 
 import engine
+import workloads
 
 
 class Tidemark:
     """The reference tables, which `hypercube generate` makes."""
 
     names = ("transfers", "accounts", "devices")
-    payments, on_newest_day = "transfers", "ts >= TIMESTAMP_NTZ '2026-12-29 00:00:00'"
 
     def __init__(self, options):
         self.work, self.url = options.work, getattr(options, "data", None)
         self.generate = ("generate", "--transfers", options.transfers, "--seed", options.seed)
         self.label = f"{options.transfers}-{options.seed}"
+        self.checkout = getattr(options, "checkouts", [engine.ROOT])[0]
 
     def local(self):
         """The folder on this machine that holds a folder of Parquet files for each table."""
         folder = self.work / f"data-{self.label}"
         if not all((folder / name).exists() for name in self.names):
-            engine.Engine(["--home", self.work / "generator"], self.work).make_once(folder, *self.generate)
+            generator = engine.Engine(["--home", self.work / "generator"], self.work, root=self.checkout)
+            generator.make_once(folder, *self.generate)
         return folder
 
     def place_for(self, system):
@@ -31,16 +32,18 @@ class Tidemark:
         return system.make_once(f"{self.url}/data-{self.label}", *self.generate) if self.url else self.local()
 
 
-class Remittances:
-    """The layered night's tables, which DuckDB makes from remittances.sql."""
+class MadeByDuckDb:
+    """The tables, other than temporary ones, that a DuckDB script makes from the variables `scale` and `seed`."""
 
-    names = ("movements", "cash_outs", "settlements", "wallets", "customers", "fx_rates", "corridors", "watchlist")
-    payments, on_newest_day = "movements", "loaded_on >= DATE '2026-07-01'"
-
-    def __init__(self, options):
+    def __init__(self, script, options):
         self.work, self.url = options.work, getattr(options, "data", None)
         self.variables = f"SET VARIABLE scale = {options.scale}; SET VARIABLE seed = {options.seed};"
-        self.label = f"remittances-{options.scale}-{options.seed}"
+        self.label = f"{script.stem}-{options.scale}-{options.seed}"
+        self.script = script
+
+    @property
+    def names(self):
+        return sorted({file.parent.name for file in self.local().glob("*/*.parquet")})
 
     def local(self):
         folder = self.work / f"data-{self.label}"
@@ -65,11 +68,12 @@ class Remittances:
         folder.mkdir(parents=True)
         with duckdb.connect(config={"threads": engine.cores(), "temp_directory": str(folder / "spill")}) as db:
             db.execute("SET enable_progress_bar = false;" + self.variables)
-            db.execute(Path(__file__).with_name("remittances.sql").read_text())
-            for name in self.names:
+            db.execute(self.script.read_text())
+            for (name,) in db.execute("SELECT table_name FROM duckdb_tables() WHERE NOT temporary").fetchall():
                 db.execute(f"COPY {name} TO '{folder / name}' (FORMAT parquet, PER_THREAD_OUTPUT)")
 
 
 def of(options):
     """The tables that the options' workload reads. Only a night has a choice."""
-    return Remittances(options) if getattr(options, "workload", None) == "layered" else Tidemark(options)
+    script = workloads.WORKLOADS[getattr(options, "workload", "varied")].data_script
+    return MadeByDuckDb(workloads.FOLDER / script, options) if script else Tidemark(options)

@@ -2,21 +2,20 @@
 
 import random
 import sys
+import tempfile
+from pathlib import Path
 
-import batch
 import engine
-import layered
 import night_folder
 import tables
-import varied
+from workloads import WORKLOADS
 
-WORKLOADS = {"varied": varied, "layered": layered, "batch": batch}
 QUERIES = 200
 
 
 def add_workload_options(parser):
     parser.add_argument("--workload", choices=WORKLOADS, default="varied", help="which night (default: varied)")
-    parser.add_argument("--scale", type=int, default=6, help="size of the layered night's data (default: 6)")
+    parser.add_argument("--scale", type=int, default=6, help="size of the data that DuckDB makes (default: 6)")
 
 
 def add_options(parser):
@@ -29,28 +28,34 @@ def query_seed(options):
     return options.seed if options.query_seed is None else options.query_seed
 
 
-def draw(options, queries):
-    """The first queries of the night that the options name, as (name, SQL)."""
-    return WORKLOADS[options.workload].draw(queries, query_seed(options))
+def write(options, folder, queries):
+    """Writes the first queries of the night that the options name."""
+    WORKLOADS[options.workload].write(folder, queries, query_seed(options))
 
 
-def sample(folder, seed):
-    """The queries whose answers are checked, as pairs of a result's path and SQL. A seed always draws the same."""
-    queries = list(night_folder.read(folder).items())
-    return sorted(random.Random(seed).sample(queries, min(QUERIES, len(queries))))
+def sample(folder, seed, most=QUERIES):
+    """The queries whose answers are checked, as pairs of a result's path and SQL."""
+    return some_of(list(night_folder.read(folder).items()), seed, most)
+
+
+def some_of(items, seed, most):
+    """A seed always draws the same."""
+    return sorted(random.Random(seed).sample(items, min(most, len(items))))
 
 
 def time_duckdb(answers, options):
     """How many queries DuckDB is timed on, and its seconds for all of them, one after another."""
-    queries = list(draw(options, min(QUERIES, options.queries)))
-    return len(queries), sum(answers.cost(sql).seconds for _, sql in queries)
+    with tempfile.TemporaryDirectory() as folder:
+        write(options, Path(folder), min(QUERIES, options.queries))
+        queries = night_folder.read(Path(folder)).values()
+    return len(queries), sum(answers.cost(sql).seconds for sql in queries)
 
 
 def keep_answers(options):
     """Does all of DuckDB's work for a night ahead of it, and writes the night's queries."""
     answers = kept_answers(options)
     folder = options.work / f"{options.workload}-{options.queries}-{query_seed(options)}"
-    night_folder.write(folder, draw(options, options.queries))
+    write(options, folder, options.queries)
     print(f"The queries are in {folder}, and the answers go to {answers.folder}.")
     queries, seconds = time_duckdb(answers, options)
     print(f"DuckDB on {engine.cores()} cores, {queries} queries: {seconds:.1f} s")
