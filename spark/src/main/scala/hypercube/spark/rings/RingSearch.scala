@@ -4,6 +4,8 @@ import org.apache.spark.sql.catalyst.analysis.{UnresolvedAttribute, UnresolvedFu
 import org.apache.spark.sql.catalyst.expressions._
 import org.apache.spark.sql.catalyst.plans.Inner
 import org.apache.spark.sql.catalyst.plans.logical.{Filter, Join, JoinHint, LogicalPlan, Project, SubqueryAlias, Union}
+import org.apache.spark.sql.types.{DataType, DateType, DayTimeIntervalType, TimestampNTZType, TimestampType}
+import org.apache.spark.unsafe.types.CalendarInterval
 
 /**
  * A search for rings, and the plain plan that carries it out: one block of inner joins for each length.
@@ -66,14 +68,29 @@ private[rings] object RingSearch {
   }
 
   /** Hops follow each other in time, or lie within a window of each other, or both. */
-  final case class Timing(column: String, ordered: Boolean, window: Option[Literal]) {
+  final case class Timing(column: String, dataType: DataType, ordered: Boolean, window: Option[Literal]) {
     def conditions(hops: Seq[Hop]): Seq[Expression] = {
       val order =
         if (ordered) hops.zip(hops.tail).map { case (hop, next) => GreaterThan(next(column), hop(column)) }
         else Nil
       val spans = if (ordered) Seq((hops.head, hops.last)) else for (a <- hops; b <- hops if a != b) yield (a, b)
       order ++ (for (span <- window.toSeq; (first, last) <- spans)
-        yield LessThanOrEqual(last(column), Add(first(column), span)))
+        yield LessThanOrEqual(last(column), end(first(column), span)))
+    }
+
+    /** Spark would add each 24 hours as a day of the session's zone, which is longer or shorter when clocks change. */
+    private def end(start: Expression, span: Literal): Expression =
+      if (dataType == TimestampType && hasFixedLength(span)) TimestampAddInterval(start, span, Some("UTC"))
+      else if (dataType == DateType && hasTimeOfDay(span)) Add(Cast(start, TimestampNTZType), span)
+      else Add(start, span)
+
+    private def hasFixedLength(span: Literal): Boolean = span.value match {
+      case interval: CalendarInterval => interval.months == 0
+      case _ => span.dataType.isInstanceOf[DayTimeIntervalType]
+    }
+
+    private def hasTimeOfDay(span: Literal): Boolean = PartialFunction.cond(span.dataType) {
+      case interval: DayTimeIntervalType => interval.endField != DayTimeIntervalType.DAY
     }
   }
 

@@ -63,7 +63,7 @@ object RingsFunction {
     def search: RingSearch = {
       val Seq(src, dst) = Seq("src", "dst").map(name =>
         column(name, "values that can be sorted")(RowOrdering.isOrderable).getOrElse(refuse(name, "name a column")))
-      RingSearch(src, dst, lengths, timing, money)
+      RingSearch(src.name, dst.name, lengths, timing, money)
     }
 
     private def lengths: Range = {
@@ -80,7 +80,7 @@ object RingsFunction {
       val ordered = constant("ordered", "true or false") { case Literal(ordered: Boolean, _) => ordered }
       val time = column("time", "timestamps, dates or numbers")(isTime)
       if (time.isEmpty && (window.nonEmpty || ordered.contains(true))) refuse("time", "name the column of times")
-      time.map(RingSearch.Timing(_, ordered.getOrElse(true), window))
+      time.map(column => RingSearch.Timing(column.name, column.dataType, ordered.getOrElse(true), window))
     }
 
     private def money: Option[RingSearch.Money] = {
@@ -88,7 +88,7 @@ object RingsFunction {
         case Literal(value, _: NumericType) if isFraction(value.toString) => exact(value.toString)
       }
       (column("amount", "numbers")(_.isInstanceOf[NumericType]), tolerance) match {
-        case (Some(amount), Some(tolerance)) => Some(RingSearch.Money(amount, tolerance))
+        case (Some(amount), Some(tolerance)) => Some(RingSearch.Money(amount.name, tolerance))
         case (None, None) => None
         case (None, _) => refuse("amount", "name the column that the tolerance applies to")
         case (_, None) => refuse("tolerance", "say what fraction of the amount a hop may lose, such as 0.05")
@@ -96,13 +96,13 @@ object RingsFunction {
     }
 
     /** The column that the argument names. Text is no time or amount, since it would be compared as text. */
-    private def column(parameter: String, wanted: String)(fits: DataType => Boolean): Option[String] =
+    private def column(parameter: String, wanted: String)(fits: DataType => Boolean): Option[StructField] =
       constant(parameter, "a column's name in quotes") { case Literal(name: UTF8String, _) => name.toString }.map {
         name =>
           val found = table.output.find(_.name.equalsIgnoreCase(name)).getOrElse {
             refuse(parameter, s"there is no column '$name' among ${table.output.map(_.name).mkString(", ")}")
           }
-          if (fits(found.dataType)) name
+          if (fits(found.dataType)) StructField(name, found.dataType)
           else
             refuse(
               parameter,

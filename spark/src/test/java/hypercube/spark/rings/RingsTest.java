@@ -110,6 +110,28 @@ class RingsTest {
         assertEquals(3, outcome.assertOneRound().report().blocks().size());
     }
 
+    /** New York's clocks went forward on 9 March 2025, and back on 2 November. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TIMESTAMP | 2025-11-01T16:00:00Z | 2025-11-02T16:30:00Z | INTERVAL 24 HOUR          | 0
+            TIMESTAMP | 2025-11-01T16:00:00Z | 2025-11-02T16:30:00Z | make_interval(0, 0, 0, 1) | 0
+            TIMESTAMP | 2025-03-08T16:00:00Z | 2025-03-09T16:00:00Z | INTERVAL 1 DAY            | 1
+            TIMESTAMP | 2025-10-05T16:00:00Z | 2025-11-05T16:30:00Z | INTERVAL 1 MONTH          | 1
+            DATE      | 2025-03-09           | 2025-03-10           | INTERVAL 23 HOUR          | 0
+            DATE      | 2025-11-02           | 2025-11-03           | INTERVAL 24 HOUR          | 1
+            """)
+    void aWindowKeepsItsLengthWhenTheClocksChange(String type, String out, String back, String window, int rings) {
+        spark.conf().set("spark.sql.session.timeZone", "America/New_York");
+        try {
+            var sql = """
+                    FROM rings(TABLE(VALUES (1, 2, %1$s '%2$s'), (2, 1, %1$s '%3$s') t(s, d, at)), 's', 'd', 2,
+                               time => 'at', window => %4$s)""".formatted(type, out, back, window);
+            assertEquals(rings, spark.sql(sql).collectAsList().size());
+        } finally {
+            spark.conf().set("spark.sql.session.timeZone", "UTC");
+        }
+    }
+
     @Test
     void aColumnsNameIsNeverReadAsSql() {
         var sql = "SELECT * FROM rings(TABLE(VALUES (1, 2), (2, 1) t(`a``\n |b`, `'--`)), :src, :dst, 2)";
