@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.TimeZone;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -66,6 +67,39 @@ class ExactValuesTest {
                 "day IN (DATE '1582-10-10', DATE '2000-01-01')",
                 "at >= TIMESTAMP '1582-10-10 00:00:00Z'")) {
             assertEquals(List.of("[1]"), it.rows("SELECT count(*) FROM t WHERE " + filter), filter);
+        }
+    }
+
+    /** Samoa went from 29 to 31 December 2011, so there {@code java.sql.Date} has no day in between. */
+    @Test
+    void aFilterFindsADayThatTheMachinesZoneSkipped() {
+        it.replace("t=" + it.csv("day\n2011-12-30\n"));
+        TimeZone usual = TimeZone.getDefault();
+        TimeZone.setDefault(TimeZone.getTimeZone("Pacific/Apia"));
+        try {
+            for (String filter : List.of(
+                    "day = '2011-12-30'", "day <= '2011-12-30'", "day IN (DATE '2011-12-30', DATE '2000-01-01')")) {
+                assertEquals(List.of("[1]"), it.rows("SELECT count(*) FROM t WHERE " + filter), filter);
+            }
+        } finally {
+            TimeZone.setDefault(usual);
+        }
+    }
+
+    @Test
+    void aFilterMeansTheSameDayToAnExecutorInAnotherZone() {
+        it.replace("t=" + it.csv("day\n2026-03-02\n"));
+        TimeZone usual = TimeZone.getDefault();
+        try {
+            TimeZone.setDefault(TimeZone.getTimeZone("Asia/Tokyo"));
+            var planned = it.spark()
+                    .sql("SELECT * FROM t WHERE day = '2026-03-02'")
+                    .queryExecution()
+                    .toRdd();
+            TimeZone.setDefault(TimeZone.getTimeZone("America/Lima"));
+            assertEquals(1, planned.count());
+        } finally {
+            TimeZone.setDefault(usual);
         }
     }
 

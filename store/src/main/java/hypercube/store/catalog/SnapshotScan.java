@@ -5,38 +5,39 @@ import hypercube.store.table.SnapshotContents;
 import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.table.SplitPlanner;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Date;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.spark.paths.SparkPath;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.catalyst.util.QuotingUtils;
+import org.apache.spark.sql.connector.expressions.filter.Predicate;
 import org.apache.spark.sql.connector.read.Batch;
 import org.apache.spark.sql.connector.read.InputPartition;
 import org.apache.spark.sql.connector.read.PartitionReaderFactory;
 import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.read.Statistics;
-import org.apache.spark.sql.connector.read.SupportsPushDownFilters;
 import org.apache.spark.sql.connector.read.SupportsPushDownRequiredColumns;
 import org.apache.spark.sql.connector.read.SupportsReportStatistics;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
 import org.apache.spark.sql.internal.SQLConf;
+import org.apache.spark.sql.internal.connector.SupportsPushDownCatalystFilters;
 import org.apache.spark.sql.sources.Filter;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
-import scala.Product;
 import scala.collection.immutable.Map$;
+import scala.collection.immutable.Seq;
+import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Reads a snapshot: Iceberg's metadata says which files, so nothing is listed, and Spark's own vectorised Parquet reader
@@ -46,9 +47,7 @@ import scala.collection.immutable.Map$;
  */
 record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hints)
         implements Scan, Batch, SupportsReportStatistics {
-    static final class Builder implements SupportsPushDownRequiredColumns, SupportsPushDownFilters {
-        private static final Instant FIRST_EXACT_TIME = Instant.parse("1901-01-01T00:00:00Z");
-
+    static final class Builder implements SupportsPushDownRequiredColumns, SupportsPushDownCatalystFilters {
         private final SnapshotTable table;
         private StructType columns;
         private List<Filter> hints = List.of();
@@ -63,14 +62,29 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
             columns = required;
         }
 
+        /** Spark tests every condition again, the simple ones first. */
+        @Override
+        public Seq<Expression> pushFilters(Seq<Expression> conditions) {
+            List<Expression> inOrder = new ArrayList<>();
+            List<Expression> complex = new ArrayList<>();
+            List<Filter> filters = new ArrayList<>();
+            for (Expression condition : CollectionConverters.asJava(conditions)) {
+                Optional<Filter> filter = ZonelessFilters.of(condition);
+                filter.ifPresent(filters::add);
+                (filter.isPresent() ? inOrder : complex).add(condition);
+            }
+            hints = hintsAmong(filters);
+            inOrder.addAll(complex);
+            return CollectionConverters.asScala(inOrder).toSeq();
+        }
+
         /**
          * Parquet tells -0.0 from 0.0 and SQL does not, so floating-point columns give no hints. Nor does a table with a file
          * that has no checksums, since damage to its statistics would skip rows unnoticed.
          */
-        @Override
-        public Filter[] pushFilters(Filter[] filters) {
+        private List<Filter> hintsAmong(List<Filter> filters) {
             if (!table.contents().files().stream().allMatch(table.store().snapshots()::hasChecksums)) {
-                return filters;
+                return List.of();
             }
             Set<String> exact = Arrays.stream(table.schema().fields())
                     .filter(field ->
@@ -78,31 +92,15 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
                     .map(StructField::name)
                     .map(QuotingUtils::quoteIfNeeded)
                     .collect(Collectors.toSet());
-            hints = Arrays.stream(filters)
+            return filters.stream()
                     .filter(filter -> exact.containsAll(List.of(filter.references())))
-                    .filter(filter -> !hasAnOldTime(filter))
                     .toList();
-            return filters;
         }
 
-        /**
-         * Spark gives dates and timestamps in the classes of {@code java.sql}, whose calendar and zones differ from SQL's
-         * before 1900. They have no 10 October 1582, for one, and so stand for another day than the query's.
-         */
-        private static boolean hasAnOldTime(Object part) {
-            if (part instanceof Product filter) {
-                return IntStream.range(0, filter.productArity())
-                        .mapToObj(filter::productElement)
-                        .anyMatch(Builder::hasAnOldTime);
-            } else if (part instanceof Object[] values) {
-                return Arrays.stream(values).anyMatch(Builder::hasAnOldTime);
-            }
-            return part instanceof Date time && time.getTime() < FIRST_EXACT_TIME.toEpochMilli();
-        }
-
+        /** Spark only logs these. A plan shows the hints in the scan's description. */
         @Override
-        public Filter[] pushedFilters() {
-            return hints.toArray(Filter[]::new);
+        public Predicate[] pushedFilters() {
+            return new Predicate[0];
         }
 
         @Override
