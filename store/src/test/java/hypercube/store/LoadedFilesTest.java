@@ -11,12 +11,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.google.common.primitives.Bytes;
 import hypercube.store.input.FileListing;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -33,7 +30,6 @@ import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.example.data.simple.SimpleGroup;
-import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.example.ExampleParquetWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import org.apache.parquet.io.LocalOutputFile;
@@ -303,22 +299,8 @@ class LoadedFilesTest {
     void rowsThatAFooterCountsAndTheReaderPassesOverAreMissed() throws IOException {
         ids("a.parquet");
         Path file = in.resolve("a.parquet");
-        byte[] bytes = Files.readAllBytes(file);
-        int start = bytes.length
-                - 8
-                - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
-        var footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, start, bytes.length - start));
         // A row group belongs to the split that holds its middle, which is then beyond the file's end.
-        footer.getRow_groups().get(0).setTotal_compressed_size(1 << 20);
-        var damaged = new ByteArrayOutputStream();
-        damaged.write(bytes, 0, start);
-        Util.writeFileMetaData(footer, damaged);
-        damaged.write(ByteBuffer.allocate(4)
-                .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(damaged.size() - start)
-                .array());
-        damaged.write(bytes, bytes.length - 4, 4);
-        Files.write(file, damaged.toByteArray());
+        FooterEditor.editFooter(file, footer -> footer.getRow_groups().get(0).setTotal_compressed_size(1 << 20));
         assertFails(CORRUPT_FILE, "a.parquet", () -> it.replace("t=" + file));
         assertTrue(it.store().latest().isEmpty());
     }

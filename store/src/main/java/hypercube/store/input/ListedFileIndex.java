@@ -1,6 +1,7 @@
 package hypercube.store.input;
 
 import java.util.List;
+import java.util.Set;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.execution.datasources.FileIndex;
@@ -15,6 +16,17 @@ import scala.jdk.javaapi.CollectionConverters;
  */
 record ListedFileIndex(FileListing listing, StructType partitionSchema, List<PartitionDirectory> partitions)
         implements FileIndex {
+    /** Narrows the scan to some of the listing's files. Each partition holds one file. */
+    ListedFileIndex only(Set<Path> files) {
+        return new ListedFileIndex(
+                listing,
+                partitionSchema,
+                partitions.stream()
+                        .filter(partition ->
+                                files.contains(partition.files().head().getPath()))
+                        .toList());
+    }
+
     @Override
     public Seq<Path> rootPaths() {
         return CollectionConverters.asScala(List.of(listing.base())).toSeq();

@@ -88,9 +88,7 @@ public final class LoadInput {
         Map<String, DataType> inferred = FolderColumns.inferTypes(listings);
         Function<String, DataType> folderTypes =
                 name -> table.isPresent() ? table.get().typeOf(name) : inferred.get(InputSchema.key(name));
-        return listings.stream()
-                .map(listing -> ParquetInput.read(spark, listing, folderTypes, hadoop))
-                .toList();
+        return ParquetInput.read(spark, listings, table, folderTypes, hadoop);
     }
 
     /** All files of a listing have the same columns, so its first one stands for them in messages. */

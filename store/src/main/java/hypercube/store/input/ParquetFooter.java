@@ -15,15 +15,13 @@ import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.Encoding;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.Footer;
-import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.FileMetaData;
 import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.hadoop.util.HadoopInputFile;
-import org.apache.parquet.schema.LogicalTypeAnnotation.TimeUnit;
-import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.MessageType;
 import org.apache.spark.sql.AnalysisException;
 import org.apache.spark.sql.execution.datasources.DataSourceUtils;
@@ -32,15 +30,11 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetFooterReader;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetReadSupport;
 import org.apache.spark.sql.execution.datasources.parquet.ParquetToSparkSchemaConverter;
 import org.apache.spark.sql.internal.SQLConf;
-import org.apache.spark.sql.types.ArrayType;
 import org.apache.spark.sql.types.DataType;
-import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DayTimeIntervalType;
 import org.apache.spark.sql.types.IntegerType;
 import org.apache.spark.sql.types.LongType;
-import org.apache.spark.sql.types.MapType;
 import org.apache.spark.sql.types.StringType;
-import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.types.UserDefinedType;
 import org.apache.spark.sql.types.VariantType;
@@ -49,12 +43,15 @@ import org.apache.spark.sql.types.YearMonthIntervalType;
 /**
  * What a Parquet file says that it holds.
  *
- * @param nanos the columns of nanosecond timestamps, which Spark reads as numbers, and the type that each becomes
+ * @param columns as Spark reads them, before their conversions
+ * @param conversions by the column's name
  */
 record ParquetFooter(
         FileStatus file,
         InputSchema columns,
-        Map<String, DataType> nanos,
+        Map<String, ParquetConversion> conversions,
+        boolean hasSparksNote,
+        boolean hasByteStreams,
         boolean hasInt96,
         boolean hasGzip,
         long rows) {
@@ -69,15 +66,16 @@ record ParquetFooter(
                 .flatMap(rowGroup -> rowGroup.getColumns().stream())
                 .toList();
         requireOneFile(file, chunks, hadoop);
+        Map<String, ParquetConversion> conversions = conversionsOf(file, stored);
         return new ParquetFooter(
                 file,
                 new InputSchema(file.getPath().toString(), schemaOf(file, footer, settings)),
-                nanosOf(file, stored),
+                conversions,
+                footer.getFileMetaData().getKeyValueMetaData().containsKey(ParquetReadSupport.SPARK_METADATA_KEY()),
+                chunks.stream().anyMatch(chunk -> chunk.getEncodings().contains(Encoding.BYTE_STREAM_SPLIT)),
                 stored.getColumns().stream().anyMatch(Int96PrecisionCheck::isInt96),
                 chunks.stream().anyMatch(GzipPageCheck::isGzip),
-                footer.getBlocks().stream()
-                        .mapToLong(BlockMetaData::getRowCount)
-                        .sum());
+                ParquetRowCounts.agreedOn(file, footer, hadoop));
     }
 
     private static ParquetMetadata read(FileStatus file, Configuration hadoop) {
@@ -122,17 +120,17 @@ record ParquetFooter(
     }
 
     private static StructType schemaOf(FileStatus file, ParquetMetadata footer, SQLConf settings) {
-        FileMetaData metadata = footer.getFileMetaData();
+        MessageType bare = withoutConvertedTypes(footer.getFileMetaData().getSchema());
+        var notes = new ParquetMetadata(
+                new FileMetaData(bare, footer.getFileMetaData().getKeyValueMetaData(), null, null, null), List.of());
         SQLConf reading = settings.clone();
-        if (metadata.getKeyValueMetaData().containsKey(ParquetReadSupport.SPARK_METADATA_KEY())) {
-            // This annotation is how Spark stores a VOID column.
-            reading.setConfString(
-                    SQLConf.PARQUET_READER_RESPECT_UNKNOWN_TYPE_ANNOTATION().key(), "true");
-        }
+        // This annotation marks a column without a type or a value, which Spark then reads as VOID.
+        reading.setConfString(
+                SQLConf.PARQUET_READER_RESPECT_UNKNOWN_TYPE_ANNOTATION().key(), "true");
         var converter = new ParquetToSparkSchemaConverter(reading);
         try {
-            StructType noted = ParquetFileFormat.readSchemaFromFooter(new Footer(file.getPath(), footer), converter);
-            StructType schema = (StructType) refined(converter.convert(metadata.getSchema()), noted);
+            StructType noted = ParquetFileFormat.readSchemaFromFooter(new Footer(file.getPath(), notes), converter);
+            StructType schema = NestedTypes.merge(converter.convert(bare), noted, ParquetFooter::refined);
             DataSourceUtils.verifySchema(new ParquetFileFormat(), schema, true);
             return schema.asNullable();
         } catch (Exception failure) { // Scala throws checked exceptions undeclared.
@@ -148,28 +146,13 @@ record ParquetFooter(
      * schema decides, and the note only tells the types that Parquet stores alike, such as an interval and a number.
      */
     private static DataType refined(DataType stored, DataType noted) {
-        if (stored instanceof StructType struct && noted instanceof StructType notes) {
-            return new StructType(Arrays.stream(struct.fields())
-                    .map(field -> DataTypes.createStructField(
-                            field.name(), refined(field.dataType(), typeIn(notes, field)), true))
-                    .toArray(StructField[]::new));
-        } else if (stored instanceof ArrayType array && noted instanceof ArrayType note) {
-            return ArrayType.apply(refined(array.elementType(), note.elementType()));
-        } else if (stored instanceof MapType map && noted instanceof MapType note) {
-            return MapType.apply(refined(map.keyType(), note.keyType()), refined(map.valueType(), note.valueType()));
-        }
         return isStoredAs(noted, stored) ? noted : stored;
-    }
-
-    private static DataType typeIn(StructType notes, StructField field) {
-        return notes.getFieldIndex(field.name()).isDefined()
-                ? notes.apply(field.name()).dataType()
-                : field.dataType();
     }
 
     private static boolean isStoredAs(DataType noted, DataType stored) {
         if (noted instanceof UserDefinedType<?> defined) {
-            return DataType.equalsIgnoreNullability(defined.sqlType(), refined(stored, defined.sqlType()));
+            return DataType.equalsIgnoreNullability(
+                    defined.sqlType(), NestedTypes.merge(stored, defined.sqlType(), ParquetFooter::refined));
         } else if (noted instanceof VariantType && stored instanceof StructType struct) {
             return Arrays.asList(struct.fieldNames()).containsAll(Set.of("metadata", "value"));
         }
@@ -178,20 +161,28 @@ record ParquetFooter(
                 || noted instanceof StringType && stored instanceof StringType;
     }
 
-    private static Map<String, DataType> nanosOf(FileStatus file, MessageType stored) {
-        Map<String, DataType> nanos = new HashMap<>();
+    private static Map<String, ParquetConversion> conversionsOf(FileStatus file, MessageType stored) {
+        Map<String, ParquetConversion> conversions = new HashMap<>();
         for (ColumnDescriptor column : stored.getColumns()) {
-            if (column.getPrimitiveType().getLogicalTypeAnnotation() instanceof TimestampLogicalTypeAnnotation stamp
-                    && stamp.getUnit() == TimeUnit.NANOS) {
-                if (column.getPath().length > 1) {
-                    throw unsupported(file, "nanosecond timestamps inside " + column.getPath()[0]);
+            String name = column.getPath()[0];
+            ParquetConversion.of(column.getPrimitiveType()).ifPresent(conversion -> {
+                if (column.getPath().length > 1 || column.getMaxRepetitionLevel() > 0) {
+                    throw unsupported(file, column.getPrimitiveType().getLogicalTypeAnnotation() + " inside " + name);
                 }
-                nanos.put(
-                        column.getPath()[0],
-                        stamp.isAdjustedToUTC() ? DataTypes.TimestampType : DataTypes.TimestampNTZType);
-            }
+                conversions.put(name, conversion);
+            });
         }
-        return nanos;
+        return conversions;
+    }
+
+    private static MessageType withoutConvertedTypes(MessageType stored) {
+        return new MessageType(
+                stored.getName(),
+                stored.getFields().stream()
+                        .map(column -> ParquetConversion.of(column).isPresent()
+                                ? column.asPrimitiveType().withLogicalTypeAnnotation(null)
+                                : column)
+                        .toList());
     }
 
     private static CodedException unsupported(FileStatus file, String what) {

@@ -1,19 +1,17 @@
 package hypercube.store.input;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toMap;
-import static org.apache.spark.sql.functions.call_function;
-import static org.apache.spark.sql.functions.concat;
+import static java.util.stream.Collectors.toSet;
 import static org.apache.spark.sql.functions.input_file_name;
-import static org.apache.spark.sql.functions.lit;
-import static org.apache.spark.sql.functions.raise_error;
-import static org.apache.spark.sql.functions.timestamp_micros;
-import static org.apache.spark.sql.functions.when;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import hypercube.store.table.ReaderSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +37,7 @@ import org.apache.spark.sql.execution.datasources.parquet.ParquetFileFormat;
 import org.apache.spark.sql.internal.SQLConf;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.NullType;
 import org.apache.spark.sql.types.StructField;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.SerializableConfiguration;
@@ -50,43 +49,41 @@ import scala.jdk.javaapi.CollectionConverters;
  * with NULL.
  */
 record ParquetInput(Dataset<Row> rows, List<ParquetFooter> footers) {
-    /** @param folderTypes the type of each column that folders give, by its name */
-    static ParquetInput read(
-            SparkSession spark, FileListing listing, Function<String, DataType> folderTypes, Configuration hadoop) {
-        SQLConf settings = spark.sessionState().conf();
-        List<ParquetFooter> footers = listing.files().parallelStream()
-                .map(file -> ParquetFooter.of(file, settings, hadoop))
+    /** Files that agree in this can be read by one scan. */
+    private record StoredForm(StructType schema, Map<String, ParquetConversion> conversions) {}
+
+    /**
+     * One input for each listing.
+     *
+     * @param table the table's columns, for an append
+     * @param folderTypes the type of each column that folders give, by its name
+     */
+    static List<ParquetInput> read(
+            SparkSession spark,
+            List<FileListing> listings,
+            Optional<InputSchema> table,
+            Function<String, DataType> folderTypes,
+            Configuration hadoop) {
+        List<List<ParquetInput>> scans = listings.stream()
+                .map(listing -> scansOf(spark, listing, folderTypes, hadoop))
                 .toList();
-        ParquetFooter first = footers.get(0);
-        for (ParquetFooter footer : footers) {
-            first.columns().requireIn(footer.columns());
-            if (!footer.nanos().equals(first.nanos())) {
-                throw new CodedException(
-                        ErrorCode.SCHEMA_MISMATCH,
-                        "%s and %s have different timestamp columns."
-                                .formatted(
-                                        first.columns().owner(),
-                                        footer.columns().owner()));
-            }
-        }
-        ListedFileIndex index = index(listing, first.columns(), folderTypes);
-        checkOnExecutors(spark, footers.stream().filter(ParquetFooter::hasGzip), hadoop, GzipPageCheck::run);
-        checkOnExecutors(spark, footers.stream().filter(ParquetFooter::hasInt96), hadoop, Int96PrecisionCheck::run);
-        var relation = new HadoopFsRelation(
-                index,
-                index.partitionSchema(),
-                first.columns().schema(),
-                Option.empty(),
-                new ParquetFileFormat(),
-                scala.collection.immutable.Map.from(CollectionConverters.asScala(ReaderSettings.STRICT)),
-                spark);
-        Dataset<Row> rows = spark.baseRelationToDataFrame(relation);
-        Column[] columns = Arrays.stream(rows.columns())
-                .map(name -> first.nanos().containsKey(name)
-                        ? inMicros(name, first.nanos().get(name))
-                        : InputSchema.named(name))
-                .toArray(Column[]::new);
-        return new ParquetInput(rows.select(columns), footers);
+        StructType known = Stream.concat(
+                        table.stream(), scans.stream().flatMap(List::stream).map(ParquetInput::columns))
+                .map(InputSchema::schema)
+                .reduce(ParquetInput::withTypesFrom)
+                .orElseThrow();
+        // Spark's own VOID is a type that its writer chose. Otherwise such a column is text, as an empty one of a CSV
+        // is.
+        boolean keepsVoid =
+                table.isPresent() || scans.get(0).get(0).footers.get(0).hasSparksNote();
+        StructType types =
+                keepsVoid ? known : NestedTypes.merge(known, known, (type, same) -> orElse(type, DataTypes.StringType));
+        return scans.stream()
+                .map(ofListing -> ofListing.stream()
+                        .map(scan -> scan.typedLike(types))
+                        .reduce(ParquetInput::followedBy)
+                        .orElseThrow())
+                .toList();
     }
 
     long rowsInFooters() {
@@ -101,6 +98,83 @@ record ParquetInput(Dataset<Row> rows, List<ParquetFooter> footers) {
                 .filter(footer -> counts.getOrDefault(footer.file().getPath(), 0L) != footer.rows())
                 .map(footer -> footer.file().getPath())
                 .findFirst();
+    }
+
+    private InputSchema columns() {
+        return new InputSchema(footers.get(0).columns().owner(), rows.schema());
+    }
+
+    private ParquetInput followedBy(ParquetInput next) {
+        columns().requireIn(next.columns());
+        return new ParquetInput(
+                rows.union(columns().arrange(next.rows)),
+                Stream.concat(footers.stream(), next.footers.stream()).toList());
+    }
+
+    /** pyarrow gives no type to a column that is NULL throughout, or to the items of lists that are all empty. */
+    private ParquetInput typedLike(StructType types) {
+        Column[] columns = Arrays.stream(withTypesFrom(rows.schema(), types).fields())
+                .map(field ->
+                        InputSchema.named(field.name()).cast(field.dataType()).as(field.name()))
+                .toArray(Column[]::new);
+        return new ParquetInput(rows.select(columns), footers);
+    }
+
+    private static StructType withTypesFrom(StructType own, StructType other) {
+        return NestedTypes.merge(own, other, ParquetInput::orElse);
+    }
+
+    private static DataType orElse(DataType type, DataType ifVoid) {
+        return type instanceof NullType ? ifVoid : type;
+    }
+
+    private static List<ParquetInput> scansOf(
+            SparkSession spark, FileListing listing, Function<String, DataType> folderTypes, Configuration hadoop) {
+        SQLConf settings = spark.sessionState().conf();
+        List<ParquetFooter> footers = listing.files().parallelStream()
+                .map(file -> ParquetFooter.of(file, settings, hadoop))
+                .toList();
+        ListedFileIndex index = index(listing, footers.get(0).columns(), folderTypes);
+        checkOnExecutors(spark, footers.stream().filter(ParquetFooter::hasGzip), hadoop, GzipPageCheck::run);
+        checkOnExecutors(spark, footers.stream().filter(ParquetFooter::hasInt96), hadoop, Int96PrecisionCheck::run);
+        if (footers.stream().anyMatch(ParquetFooter::hasByteStreams)) {
+            // Only Spark's slower reader knows this encoding. The session is the load's own.
+            spark.conf().set(SQLConf.PARQUET_VECTORIZED_READER_ENABLED().key(), false);
+        }
+        Map<StoredForm, List<ParquetFooter>> alike = footers.stream()
+                .collect(groupingBy(
+                        footer -> new StoredForm(footer.columns().schema(), footer.conversions()),
+                        LinkedHashMap::new,
+                        toList()));
+        return alike.values().stream().map(files -> scan(spark, index, files)).toList();
+    }
+
+    private static ParquetInput scan(SparkSession spark, ListedFileIndex index, List<ParquetFooter> footers) {
+        ParquetFooter first = footers.get(0);
+        for (String name : index.partitionSchema().fieldNames()) {
+            if (first.columns().has(name)) {
+                throw new CodedException(
+                        ErrorCode.SCHEMA_MISMATCH,
+                        "%s has the extra column %s, which other files take from their folders."
+                                .formatted(first.columns().owner(), name));
+            }
+        }
+        var relation = new HadoopFsRelation(
+                index.only(
+                        footers.stream().map(footer -> footer.file().getPath()).collect(toSet())),
+                index.partitionSchema(),
+                first.columns().schema(),
+                Option.empty(),
+                new ParquetFileFormat(),
+                scala.collection.immutable.Map.from(CollectionConverters.asScala(ReaderSettings.STRICT)),
+                spark);
+        Dataset<Row> rows = spark.baseRelationToDataFrame(relation);
+        Column[] columns = Arrays.stream(rows.columns())
+                .map(name -> first.conversions().containsKey(name)
+                        ? first.conversions().get(name).convert(name).as(name)
+                        : InputSchema.named(name))
+                .toArray(Column[]::new);
+        return new ParquetInput(rows.select(columns), footers);
     }
 
     private static void checkOnExecutors(
@@ -163,16 +237,5 @@ record ParquetInput(Dataset<Row> rows, List<ParquetFooter> footers) {
             values[at] = CatalystTypeConverters.convertToCatalyst(value);
         }
         return new GenericInternalRow(values);
-    }
-
-    /** pandas writes nanoseconds by default. Spark keeps microseconds, so the rest must be zero. */
-    private static Column inMicros(String name, DataType type) {
-        Column nanos = InputSchema.named(name);
-        String tooFine = "The column %s has timestamps finer than a microsecond; round them first.".formatted(name);
-        Column refusal = raise_error(concat(lit(tooFine + " They are in "), input_file_name(), lit(".")));
-        return when(nanos.mod(1000).notEqual(0), refusal)
-                .otherwise(timestamp_micros(call_function("div", nanos, lit(1000))))
-                .cast(type)
-                .as(name);
     }
 }

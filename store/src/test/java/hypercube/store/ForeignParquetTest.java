@@ -1,0 +1,131 @@
+package hypercube.store;
+
+import static hypercube.store.Fixture.assertFails;
+import static hypercube.store.FooterEditor.editFooter;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.store.error.ErrorCode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.util.List;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.NullType;
+import org.apache.parquet.format.Type;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Parquet files that Spark did not write are loaded with exactly their rows, unless they are damaged. */
+@Tag("slow")
+class ForeignParquetTest {
+    private Fixture it;
+
+    @BeforeEach
+    void open(@TempDir Path folder) {
+        it = Fixture.in(folder);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"i, 488, 1000", "i, 2024, 1000", "i, 488, 488", "'[i, i]', 488, 1000"})
+    void aFooterThatMiscountsItsRowsIsRefused(String column, long inRowGroup, long inFile) throws Exception {
+        Path file = write("a", "SELECT %s AS c FROM range(1000) r(i)".formatted(column), "");
+        editFooter(
+                file,
+                footer -> footer.setNum_rows(inFile).getRow_groups().get(0).setNum_rows(inRowGroup));
+        assertFails(ErrorCode.CORRUPT_FILE, "a.parquet is damaged", () -> it.replace("t=" + file));
+        assertTrue(it.store().latest().isEmpty());
+    }
+
+    @Test
+    void aFooterThatGivesOneColumnAnothersValuesIsRefused() throws Exception {
+        Path file = write("a", "SELECT i AS src, i + 1 AS dst FROM range(100) r(i)", ", COMPRESSION uncompressed");
+        editFooter(file, footer -> {
+            var chunks = footer.getRow_groups().get(0).getColumns();
+            chunks.get(1)
+                    .getMeta_data()
+                    .setData_page_offset(chunks.get(0).getMeta_data().getData_page_offset());
+        });
+        assertFails(ErrorCode.CORRUPT_FILE, "two column chunks begin at", () -> it.replace("t=" + file));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"brotli", "lz4", "zstd"})
+    void compressedPagesAreRead(String codec) throws Exception {
+        it.replace("t=" + write("a", "SELECT i, 'k' || i % 3 AS k FROM range(50000) r(i)", ", COMPRESSION " + codec));
+        assertEquals(List.of("[1249975000,k2]"), it.rows("SELECT sum(i), max(k) FROM t"));
+    }
+
+    @Test
+    void doublesThatAreSplitIntoByteStreamsAreRead() throws Exception {
+        Path file = write("a", "SELECT i * 1.5::DOUBLE AS amount FROM range(3) r(i)", ", PARQUET_VERSION v2");
+        editFooter(file, footer -> assertTrue(footer.toString().contains(Encoding.BYTE_STREAM_SPLIT.name())));
+        it.replace("t=" + file);
+        assertEquals(List.of("[0.0]", "[1.5]", "[3.0]"), it.rows("FROM t"));
+    }
+
+    /** In the second version, the column of doubles makes the load use Spark's other reader. */
+    @ParameterizedTest
+    @ValueSource(strings = {"v1", "v2"})
+    void timesOfDayAndUuidsBecomeText(String version) throws Exception {
+        String uuid = "f81d4fae-7dec-11d0-a765-00a0c91e6bf6";
+        it.replace("t=" + write("a", """
+                FROM (VALUES (1::DOUBLE, TIME '09:10:00', UUID '%s', TIMESTAMP_NS '2026-01-02 03:04:05', 255::UTINYINT),
+                             (2, TIME '23:59:59.00025', NULL, NULL, NULL),
+                             (3, NULL, NULL, NULL, NULL))""".formatted(uuid), ", PARQUET_VERSION " + version));
+        assertEquals(
+                List.of(
+                        "[1.0,09:10:00,%s,2026-01-02T03:04:05,255]".formatted(uuid),
+                        "[2.0,23:59:59.00025,null,null,null]",
+                        "[3.0,null,null,null,null]"),
+                it.rows("FROM t"));
+    }
+
+    @Test
+    void aColumnWithoutATypeTakesThatOfTheTableOrOfAnotherFile() throws Exception {
+        Path blank = untyped();
+        Path full = write("b", "SELECT 7::BIGINT AS fee, [1.5] AS parts", "");
+        List<String> both = List.of("[7,1.5]", "[null,null]");
+        String query = "SELECT fee, get(parts, 0) FROM ";
+
+        it.replace("appended=" + full, "folder=" + full.getParent(), "paths=" + blank, "paths=" + full);
+        it.append("appended=" + blank);
+        for (String table : List.of("appended", "folder", "paths")) {
+            assertEquals(both, it.rows(query + table), table);
+        }
+    }
+
+    @Test
+    void aColumnThatHasATypeNowhereIsText() throws Exception {
+        it.replace("t=" + untyped());
+        assertEquals(
+                "struct<fee:string,parts:array<string>>",
+                it.spark().table("t").schema().catalogString());
+    }
+
+    /** As pyarrow writes a column that is None throughout, and one whose lists are all empty. */
+    private Path untyped() throws Exception {
+        Path file = write("a", "SELECT NULL::INT AS fee, []::INT[] AS parts", "");
+        editFooter(
+                file,
+                footer -> footer.getSchema().stream()
+                        .filter(column -> column.getType() == Type.INT32)
+                        .forEach(column -> column.setLogicalType(LogicalType.UNKNOWN(new NullType()))
+                                .unsetConverted_type()));
+        return file;
+    }
+
+    private Path write(String name, String query, String options) throws Exception {
+        Path file = Files.createDirectories(it.folder().resolve("in")).resolve(name + ".parquet");
+        try (var duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
+            duckDb.createStatement().execute("COPY (%s) TO '%s' (FORMAT parquet%s)".formatted(query, file, options));
+        }
+        return file;
+    }
+}
