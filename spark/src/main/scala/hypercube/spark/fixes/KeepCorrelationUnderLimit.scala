@@ -4,6 +4,12 @@ import scala.annotation.tailrec
 
 import org.apache.spark.sql.catalyst.analysis.DeduplicateRelations
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.optimizer.{
+  BooleanSimplification,
+  PullOutGroupingExpressions,
+  ReplaceExpressions,
+  RewriteWithExpression
+}
 import org.apache.spark.sql.catalyst.plans.Inner
 import org.apache.spark.sql.catalyst.plans.logical._
 import org.apache.spark.sql.catalyst.rules.Rule
@@ -28,12 +34,22 @@ private object KeepCorrelationUnderLimit extends Rule[LogicalPlan] with Predicat
       }
 
   private def mended(subquery: LogicalPlan): LogicalPlan = {
-    val plain = subquery.transformUp { case definitions: WithCTE => inlined(definitions) }.transformUp {
+    val plain = simplified(subquery.transformUp { case definitions: WithCTE => inlined(definitions) }).transformUp {
       case cut if isCut(cut) => cutBeforeProjecting(cut.mapChildren(rows => grouped(pinned(rows))))
       case cut: LocalLimit => cutBeforeProjecting(cut)
     }
     val all = outerColumns(plain)
     plain.transformUp { case cut if isCut(cut) => mentioning(all)(cut) }
+  }
+
+  /**
+   * Spark applies these rules before it looks for the groups. They can uncover an equality, or a condition on the outer
+   * row alone, so the conditions are judged only when the rules have nothing left to change.
+   */
+  @tailrec private def simplified(subquery: LogicalPlan): LogicalPlan = {
+    val rules = Seq(ReplaceExpressions, PullOutGroupingExpressions, RewriteWithExpression, BooleanSimplification)
+    val simpler = rules.foldLeft(subquery)((plan, rule) => rule(plan))
+    if (simpler.fastEquals(subquery)) subquery else simplified(simpler)
   }
 
   private def isCut(node: LogicalPlan): Boolean = node.isInstanceOf[GlobalLimit] || node.isInstanceOf[Offset]
