@@ -5,7 +5,6 @@ import hypercube.spark.recognise.PlanOptimizerBarriers
 import hypercube.spark.rules.{ChecksumUnrepeatableShuffles, KeepOrderUnderLimit, PhysicalPlans, SortBeforeRandomValues}
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, RowLevelWrite}
-import org.apache.spark.sql.classic.SparkSession
 import org.apache.spark.sql.execution.SparkPlan
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.internal.SQLConf
@@ -22,11 +21,15 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
   override def apply(extensions: SparkSessionExtensions): Unit = {
     PlanInternals.avoidCteIdClashes()
     extensions.injectHintResolutionRule(session => new SafeSettings.AddToSession(() => session.sessionState.conf))
+    extensions.injectPostHocResolutionRule(_ => AggregateOriginalKeys)
+    extensions.injectPostHocResolutionRule(_ => MendPivotCells)
+    extensions.injectPlanNormalizationRule(_ => KeepGrandTotal)
     extensions.injectPlanNormalizationRule(_ => KeepFloatingPointOrder)
     extensions.injectPlanNormalizationRule(_ => KeepCorrelationUnderLimit)
-    extensions.injectPlanNormalizationRule(session => new KeepSubqueriesAboveLimit(session.asInstanceOf[SparkSession]))
     extensions.injectOptimizerRule(_ => KeepFloatingPointOrder)
     extensions.injectOptimizerRule(_ => NullSafeJoinKeys)
+    extensions.injectPreCBORule(_ => LiftInAboveAggregate)
+    extensions.injectPreCBORule(_ => KeepNullOfInSubquery)
     extensions.injectPreCBORule(_ => HideRowCountOfOffset)
     extensions.injectPreCBORule(_ => KeepListingsApart)
     extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)

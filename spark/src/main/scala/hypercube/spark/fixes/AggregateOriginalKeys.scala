@@ -1,0 +1,32 @@
+package hypercube.spark.fixes
+
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateExpression
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
+import org.apache.spark.sql.catalyst.rules.Rule
+
+/**
+ * Makes an aggregate function of a ROLLUP's key read the rows' own values.
+ *
+ * In ORDER BY, and in some HAVING clauses, Spark takes the name for the result's column, which is NULL in a total.
+ */
+private object AggregateOriginalKeys extends Rule[LogicalPlan] {
+  override def apply(plan: LogicalPlan): LogicalPlan =
+    if (!SparkFixesExtension.appliesTo(plan)) plan
+    else
+      plan.resolveOperatorsUp { case OverGroupingSets(sets) =>
+        val originals = originalKeys(sets)
+        sets.aggregate.transformExpressions { case call: AggregateExpression =>
+          call.transformUp { case column: Attribute => originals.getOrElse(column, column) }
+        }
+      }
+
+  /** The projection below the copies gives each key's expression a name, which the sets that have the key read. */
+  private def originalKeys(sets: GroupingSetsAggregate): AttributeMap[Expression] = {
+    val named = sets.copies.child.expressions.collect { case alias: Alias => alias }
+    AttributeMap(sets.keys.flatMap { key =>
+      val read = AttributeSet(sets.copies.projections.map(sets.valueIn(_, key)))
+      named.find(alias => read.contains(alias.toAttribute)).map(key -> _.child)
+    })
+  }
+}
