@@ -8,6 +8,7 @@ import hypercube.store.table.SnapshotMetadata;
 import hypercube.store.version.Leases;
 import hypercube.store.version.LoadTransaction;
 import hypercube.store.version.LoadVersion;
+import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
 import hypercube.store.version.VersionPin;
 import hypercube.store.version.VersionPins;
@@ -70,6 +71,7 @@ public final class Store {
      */
     public LoadVersion load(SparkSession spark, LoadSpec load) {
         return onDisk(() -> {
+            migrateIfNeeded();
             if (LoadTransaction.fenceDead(disk, leases)) {
                 collectIfPossible();
             }
@@ -135,6 +137,7 @@ public final class Store {
                 (pins.tryExpire(version.number()) ? expired : held).add(version.number());
             }
             LoadTransaction.fenceDead(disk, leases);
+            snapshots.addMissingChecksums();
             return new ExpiryResult(expired, held, collector.collect());
         });
     }
@@ -150,6 +153,19 @@ public final class Store {
             return action.get();
         } catch (IOException failure) {
             throw disk.unavailable(failure);
+        }
+    }
+
+    /** Reading a snapshot that lacks checksums gives all snapshots theirs. Damage must not stop a load, which may mend it. */
+    private void migrateIfNeeded() throws IOException {
+        for (LoadVersion latest : history.latestVersion().stream().toList()) {
+            for (Snapshot snapshot : latest.tables().values()) {
+                try {
+                    snapshots.read(snapshot);
+                } catch (IOException | CodedException failure) {
+                    LOG.warn("Cannot read the snapshot {}", snapshot.metadata(), failure);
+                }
+            }
         }
     }
 

@@ -3,16 +3,19 @@ package hypercube.store;
 import static hypercube.store.Fixture.assertFails;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
-import hypercube.store.error.CodedException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import hypercube.store.error.ErrorCode;
-import hypercube.testing.KnownIssue;
+import hypercube.store.version.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FileUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -103,38 +106,81 @@ class DamagedStoreTest {
         assertFails(ErrorCode.CORRUPT_STORE, ".parquet", () -> it.rows(QUERY));
     }
 
-    /** Two bytes of the footer, which repeat each other, tell microseconds from milliseconds. */
     @Test
-    @KnownIssue(name = "old-files-lack-checksums", failsWith = "is refused or read rightly")
-    void aDamagedTypeOfAFileWithoutChecksumsChangesNoValue() throws IOException {
+    void aDamagedTypeOfAFileWithoutItsDotFileIsRefused() throws IOException {
         for (Path file : filesEndingIn(".parquet")) {
             Files.delete(file);
         }
         it.replace("t=" + it.parquet("SELECT timestamp_seconds(1) AS ts"));
-        deleteChecksums();
-        damage(
-                ".parquet",
-                file -> file.replace("\u008c\u0011\u001c\u002c", "\u008c\u0011\u001c\u001c")
-                        .replace("ts%\u0014", "ts%\u0012"));
-        try {
-            assertEquals(
-                    List.of("[1]"), it.rows("SELECT unix_seconds(ts) FROM t"), "the file is refused or read rightly");
-        } catch (CodedException refusal) {
-            assertEquals(ErrorCode.CORRUPT_STORE, refusal.code());
+        assertEquals(List.of("[1]"), it.rows("SELECT unix_seconds(ts) FROM t"));
+        deleteDotFiles();
+        damage(".parquet", SavedStore.OTHER_UNIT);
+        assertFails(ErrorCode.CORRUPT_STORE, ".parquet", () -> it.rows("SELECT unix_seconds(ts) FROM t"));
+    }
+
+    @Test
+    void aDotFileThatIsLostOrDamagedIsMadeAgain() throws IOException {
+        Path dotFile = filesEndingIn(".parquet.crc").get(0);
+        String sound = Files.readString(dotFile, ISO_8859_1);
+        deleteDotFiles();
+        assertEquals(List.of("[1000,499500]"), it.rows(QUERY));
+        for (String damaged : List.of("", "x" + sound.substring(1), sound.substring(0, sound.length() - 4) + "oops")) {
+            assertEquals(sound, Files.readString(dotFile, ISO_8859_1));
+            Files.writeString(dotFile, damaged, ISO_8859_1);
+            assertEquals(List.of("[1000,499500]"), it.rows(QUERY));
         }
     }
 
+    @Test
+    void dotFilesThatACopyMadeFromDamagedBytesDoNotCount() throws IOException {
+        deleteDotFiles();
+        damage(".parquet", MORE_ROWS);
+        var local = FileSystem.getLocal(new Configuration());
+        Fixture copy = Fixture.at(it.folder().resolve("copy").toString(), it.folder());
+        FileUtil.copy(local, it.disk().root(), local, copy.disk().root(), false, local.getConf());
+        assertFails(ErrorCode.CORRUPT_STORE, ".parquet", () -> copy.rows(QUERY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".metadata.json", ".avro"})
+    void aFlippedBitInAnyByteOfMetadataIsNoticedWithoutDotFiles(String suffix) throws IOException {
+        deleteDotFiles();
+        Snapshot snapshot = it.store().version(1).tables().get("t");
+        for (Path file : filesEndingIn(suffix)) {
+            byte[] sound = Files.readAllBytes(file);
+            for (int index = 0; index < sound.length; index++) {
+                byte[] flipped = sound.clone();
+                flipped[index] ^= (byte) (1 << index % 8);
+                Files.write(file, flipped, StandardOpenOption.WRITE);
+                assertFails(
+                        ErrorCode.CORRUPT_STORE,
+                        suffix,
+                        () -> it.store().snapshots().filesOf(snapshot));
+            }
+            Files.write(file, sound);
+        }
+    }
+
+    /** Leaves a store that has never had checksums of either kind. */
     private void deleteChecksums() throws IOException {
+        deleteDotFiles();
+        var json = new ObjectMapper();
+        for (Path file : filesEndingIn(".metadata.json")) {
+            var metadata = json.readTree(file.toFile());
+            metadata.withObjectProperty("properties")
+                    .remove(List.of("hypercube.file-checksums", "hypercube.metadata-crc32c"));
+            json.writeValue(file.toFile(), metadata);
+        }
+    }
+
+    private void deleteDotFiles() throws IOException {
         for (Path file : filesEndingIn(".crc")) {
             Files.delete(file);
         }
     }
 
     private void damage(String suffix, UnaryOperator<String> change) throws IOException {
-        Path file = filesEndingIn(suffix).get(0);
-        String before = Files.readString(file, ISO_8859_1);
-        assertNotEquals(before, change.apply(before), "the damage struck");
-        Files.writeString(file, change.apply(before), ISO_8859_1);
+        SavedStore.damage(filesEndingIn(suffix).get(0), change);
     }
 
     private List<Path> filesEndingIn(String suffix) throws IOException {

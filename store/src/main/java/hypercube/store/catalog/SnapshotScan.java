@@ -80,10 +80,11 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
 
         /**
          * Parquet tells -0.0 from 0.0 and SQL does not, so floating-point columns give no hints. Nor does a table with a file
-         * that has no checksums, since damage to its statistics would skip rows unnoticed.
+         * that has been without checksums, since damage to its statistics would skip rows unnoticed.
          */
         private List<Filter> hintsAmong(List<Filter> filters) {
-            if (!table.contents().files().stream().allMatch(table.store().snapshots()::hasChecksums)) {
+            if (!table.contents().files().stream()
+                    .allMatch(table.store().snapshots().verifier()::hasChecksumsFromItsLoad)) {
                 return List.of();
             }
             Set<String> exact = Arrays.stream(table.schema().fields())
@@ -154,7 +155,10 @@ record SnapshotScan(SnapshotTable table, StructType readSchema, List<Filter> hin
     public InputPartition[] planInputPartitions() {
         int cores = SparkSession.active().sparkContext().defaultParallelism();
         List<SnapshotContents.File> files = files();
-        files.forEach(file -> table.store().snapshots().requireSoundFooter(file, table.schema()));
+        table.store().onDisk(() -> {
+            table.store().snapshots().verifier().requireSound(files, table.schema());
+            return null;
+        });
         var tasks = SplitPlanner.of(files, cores, SQLConf.get().filesMaxPartitionBytes());
         InputPartition[] partitions = new InputPartition[tasks.size()];
         Arrays.setAll(partitions, index -> table.store().onDisk(() -> partition(index, tasks.get(index))));

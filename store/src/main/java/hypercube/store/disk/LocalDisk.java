@@ -18,19 +18,27 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.io.output.TeeOutputStream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.ChecksumException;
 
 /**
  * A local folder. Hadoop's local file system neither syncs nor renames exclusively, so this goes straight to Java's.
  *
  * <p>A file that is created here has a {@link ChecksumFile}, which is never listed and is deleted with it. A file without
- * one is read unverified.
+ * one is not verified here, but against the checksum in its snapshot.
  */
 final class LocalDisk implements StoreDisk {
     private final Path root;
+    private final Configuration hadoop;
 
-    LocalDisk(Path root) {
+    LocalDisk(Path root, Configuration hadoop) {
         this.root = LocationParser.absolute(root);
+        this.hadoop = hadoop;
+    }
+
+    @Override
+    public Configuration hadoop() {
+        return hadoop;
     }
 
     @Override
@@ -65,8 +73,8 @@ final class LocalDisk implements StoreDisk {
     }
 
     @Override
-    public Optional<Path> unverified(String name) {
-        return Optional.of(root.resolve(name)).filter(path -> !Files.exists(ChecksumFile.beside(path)));
+    public boolean hasChecksums(String name) {
+        return Files.exists(ChecksumFile.beside(root.resolve(name)));
     }
 
     @Override
@@ -154,7 +162,7 @@ final class LocalDisk implements StoreDisk {
         delete(path);
     }
 
-    private static OutputStream syncedOnClose(Path path) throws IOException {
+    static OutputStream syncedOnClose(Path path) throws IOException {
         return new FileOutputStream(path.toFile()) {
             @Override
             public void close() throws IOException {
@@ -169,7 +177,7 @@ final class LocalDisk implements StoreDisk {
         };
     }
 
-    private static void sync(Path folder) throws IOException {
+    static void sync(Path folder) throws IOException {
         try (FileChannel channel = FileChannel.open(folder)) {
             channel.force(true);
         }

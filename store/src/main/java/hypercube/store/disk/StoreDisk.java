@@ -24,10 +24,12 @@ public interface StoreDisk {
         Path path = LocationParser.store(root);
         return "hdfs".equals(path.toUri().getScheme())
                 ? new HdfsDisk(path, hadoop)
-                : new LocalDisk(java.nio.file.Path.of(path.toUri().getPath()));
+                : new LocalDisk(java.nio.file.Path.of(path.toUri().getPath()), hadoop);
     }
 
     Path root();
+
+    Configuration hadoop();
 
     default Path path(String name) {
         return new Path(root(), name);
@@ -43,9 +45,9 @@ public interface StoreDisk {
     /** A file that fails its checksums is a {@link org.apache.hadoop.fs.ChecksumException}. */
     byte[] read(String name) throws IOException;
 
-    /** Where the file is, if it has no checksums. Only a local file can lack them. */
-    default Optional<java.nio.file.Path> unverified(String name) {
-        return Optional.empty();
+    /** Whether the disk has checksums of its own for the file. Only a local file can lack them. */
+    default boolean hasChecksums(String name) {
+        return true;
     }
 
     /** The entries of a folder; none if it is missing. */

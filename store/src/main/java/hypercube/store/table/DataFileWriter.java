@@ -1,11 +1,14 @@
 package hypercube.store.table;
 
+import hypercube.store.disk.DiskChecksums;
+import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import org.apache.commons.io.output.TeeOutputStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.mapreduce.Job;
@@ -76,19 +79,25 @@ public record DataFileWriter(
     private SnapshotContents.File writeFile(Iterator<InternalRow> rows, StoreDisk disk, Configuration configuration)
             throws IOException {
         String name = folder + "/" + UUID.randomUUID() + ".parquet";
-        try (FSDataOutputStream out = new FSDataOutputStream(disk.create(name), null)) {
+        var whole = new FileChecksum.Sink();
+        long count = 0;
+        long bytes;
+        List<BlockMetaData> rowGroups;
+        try (var out = new FSDataOutputStream(new TeeOutputStream(disk.create(name), whole), null)) {
             ParquetWriter<InternalRow> writer = open(out, configuration);
-            long count = 0;
             try (writer) {
                 do {
                     writer.write(rows.next());
                 } while ((++count % 1024 != 0 || writer.getDataSize() < FILE_BYTES) && rows.hasNext());
             }
-            List<BlockMetaData> rowGroups = writer.getFooter().getBlocks();
-            List<Long> starts =
-                    rowGroups.stream().map(BlockMetaData::getStartingPos).toList();
-            return new SnapshotContents.File(name, count, out.getPos(), starts, ColumnBounds.of(rowGroups, schema));
+            rowGroups = writer.getFooter().getBlocks();
+            bytes = out.getPos();
         }
+        List<Long> starts =
+                rowGroups.stream().map(BlockMetaData::getStartingPos).toList();
+        FileChecksum checksum =
+                whole.checksum().takenFrom(DiskChecksums.of(disk).identity(name));
+        return new SnapshotContents.File(name, count, bytes, starts, ColumnBounds.of(rowGroups, schema), checksum);
     }
 
     /** Keys and times seldom repeat: a dictionary for them would be built only to be dropped, and deltas pack them. */

@@ -1,9 +1,12 @@
 package hypercube.store.table;
 
+import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.StoreDisk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.fs.Path;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
@@ -11,9 +14,18 @@ import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 
-/** Lets Iceberg read and write its small metadata files on a {@link StoreDisk}, which syncs them. */
+/**
+ * Lets Iceberg read and write one snapshot's small metadata files on a {@link StoreDisk}, which syncs them.
+ *
+ * @param seal what each file must match; empty if the snapshot has no {@link SnapshotSeal}
+ * @param seen gains the checksum of each file that is read or written
+ */
 @SuppressWarnings("serial") // It never leaves the driver.
-record DiskFileIO(StoreDisk disk) implements FileIO {
+record DiskFileIO(StoreDisk disk, Map<String, FileChecksum> seal, Map<String, FileChecksum> seen) implements FileIO {
+    DiskFileIO(StoreDisk disk, Map<String, FileChecksum> seal) {
+        this(disk, seal, new ConcurrentHashMap<>());
+    }
+
     /** The disk's own failure. Iceberg throws other {@link UncheckedIOException}s for bytes that it cannot parse. */
     static final class ReadFailure extends UncheckedIOException {
         ReadFailure(IOException cause) {
@@ -30,7 +42,14 @@ record DiskFileIO(StoreDisk disk) implements FileIO {
     @Override
     public InputFile newInputFile(String location) {
         try {
-            return new InMemoryInputFile(location, disk.read(nameOf(location)));
+            String name = nameOf(location);
+            byte[] bytes = disk.read(name);
+            FileChecksum found = FileChecksum.of(bytes);
+            if (!seal.isEmpty() && !found.confirms(seal.getOrDefault(name, FileChecksum.UNKNOWN))) {
+                throw new IllegalStateException(name + " fails its checksum");
+            }
+            seen.put(name, found);
+            return new InMemoryInputFile(location, bytes);
         } catch (IOException failure) {
             throw new ReadFailure(failure);
         }
@@ -41,7 +60,7 @@ record DiskFileIO(StoreDisk disk) implements FileIO {
         return new OutputFile() {
             @Override
             public PositionOutputStream create() {
-                return new WrittenOnClose(disk, nameOf(location));
+                return new WrittenOnClose(DiskFileIO.this, nameOf(location));
             }
 
             @Override
@@ -67,12 +86,12 @@ record DiskFileIO(StoreDisk disk) implements FileIO {
 
     private static final class WrittenOnClose extends PositionOutputStream {
         private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        private final StoreDisk disk;
+        private final DiskFileIO io;
         private final String name;
         private boolean written;
 
-        WrittenOnClose(StoreDisk disk, String name) {
-            this.disk = disk;
+        WrittenOnClose(DiskFileIO io, String name) {
+            this.io = io;
             this.name = name;
         }
 
@@ -89,7 +108,9 @@ record DiskFileIO(StoreDisk disk) implements FileIO {
         @Override
         public void close() throws IOException {
             if (!written) {
-                disk.write(name, bytes.toByteArray());
+                byte[] contents = bytes.toByteArray();
+                io.disk.write(name, contents);
+                io.seen.put(name, FileChecksum.of(contents));
                 written = true;
             }
         }

@@ -1,7 +1,5 @@
 package hypercube.store.table;
 
-import hypercube.store.error.CodedException;
-import hypercube.store.error.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,17 +16,20 @@ import org.apache.spark.sql.types.StructType;
 final class FooterCheck {
     private FooterCheck() {}
 
-    static void require(Path path, SnapshotContents.File file, StructType schema) {
-        try {
-            if (!agrees(footer(path, 0, Long.MAX_VALUE), file, schema) || !eachRangeHasItsRowGroup(path, file)) {
-                throw new IOException("its footer has other rows or columns than its snapshot lists");
+    static void require(Path path, SnapshotContents.File file, StructType schema) throws IOException {
+        if (!agrees(footer(path, 0, Long.MAX_VALUE), file, schema) || !eachRangeHasItsRowGroup(path, file)) {
+            throw new IOException("its footer has other rows or columns than its snapshot lists");
+        }
+    }
+
+    /** Fails unless the footer leads to pages that pass Parquet's own checksums. It reads the whole file. */
+    static void requireSoundPages(Path path) throws IOException {
+        var options =
+                ParquetReadOptions.builder(new PlainParquetConfiguration()).usePageChecksumVerification();
+        try (var reader = ParquetFileReader.open(new LocalInputFile(path), options.build())) {
+            for (int group = 0; group < reader.getRowGroups().size(); group++) {
+                reader.readRowGroup(group).close();
             }
-        } catch (IOException | RuntimeException damage) {
-            throw new CodedException(
-                    ErrorCode.CORRUPT_STORE,
-                    "The file %s is damaged or lost: %s. Restore it, or load its table again."
-                            .formatted(path, damage.getMessage()),
-                    damage);
         }
     }
 

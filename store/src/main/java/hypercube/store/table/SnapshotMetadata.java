@@ -2,6 +2,8 @@ package hypercube.store.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import hypercube.store.disk.DiskChecksums;
+import hypercube.store.disk.FileChecksum;
 import hypercube.store.disk.StoreDisk;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
@@ -9,6 +11,7 @@ import hypercube.store.version.Snapshot;
 import hypercube.store.version.VersionHistory;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.collections4.map.LRUMap;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.Path;
@@ -32,11 +36,12 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.StructType;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes and reads snapshots as Iceberg metadata. Each lists all of its files and has no ancestors, so it takes three
@@ -48,10 +53,13 @@ public final class SnapshotMetadata {
 
     private static final int CACHED_SNAPSHOTS = 256;
     private static final int CACHED_FOLDERS = 4096;
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotMetadata.class);
 
     private final StoreDisk disk;
     private final VersionHistory history;
-    private final FileIO io;
+    private final DiskChecksums checksums;
+    private final DataFileVerifier verifier;
+    private final AtomicBoolean isMigrationDue = new AtomicBoolean(true);
     private final Map<Snapshot, SnapshotContents> contents =
             Collections.synchronizedMap(new LRUMap<>(CACHED_SNAPSHOTS));
     private final Map<String, Map<String, String[]>> hosts = Collections.synchronizedMap(new LRUMap<>(CACHED_FOLDERS));
@@ -59,11 +67,13 @@ public final class SnapshotMetadata {
     public SnapshotMetadata(StoreDisk disk, VersionHistory history) {
         this.disk = disk;
         this.history = history;
-        this.io = new DiskFileIO(disk);
+        this.checksums = DiskChecksums.of(disk);
+        this.verifier = new DataFileVerifier(disk, checksums);
     }
 
     public Snapshot write(String folder, SnapshotContents table) throws IOException {
         Schema schema = IcebergSchema.of(table.schema());
+        var io = new DiskFileIO(disk, Map.of());
         UncataloguedTable head = new UncataloguedTable(
                 io,
                 TableMetadata.newTableMetadata(
@@ -89,8 +99,9 @@ public final class SnapshotMetadata {
             throw failure.getCause();
         }
         Snapshot snapshot = new Snapshot(folder + "/" + UUID.randomUUID() + ".metadata.json", table.rows());
-        disk.write(
-                snapshot.metadata(), TableMetadataParser.toJson(head.current()).getBytes(UTF_8));
+        byte[] json = TableMetadataParser.toJson(head.current()).getBytes(UTF_8);
+        var unsealed = new StoredSnapshot(snapshot.metadata(), json, false, io.seen(), table);
+        disk.write(snapshot.metadata(), unsealed.sealedWith(table.checksums()));
         contents.put(snapshot, table);
         return snapshot;
     }
@@ -99,7 +110,11 @@ public final class SnapshotMetadata {
         SnapshotContents table = contents.get(snapshot);
         if (table == null) {
             try {
-                table = read(snapshot, new HashSet<>());
+                StoredSnapshot stored = readStored(snapshot);
+                if (!stored.hasAllChecksums() && addMissingChecksums()) {
+                    stored = readStored(snapshot);
+                }
+                table = stored.contents();
             } catch (FileNotFoundException missing) {
                 // The files of a version that has expired are missing by right.
                 if (history.readable().stream()
@@ -115,18 +130,34 @@ public final class SnapshotMetadata {
 
     /** Every file that a snapshot needs, its metadata included. */
     public Set<String> filesOf(Snapshot snapshot) throws IOException {
-        Set<String> names = new HashSet<>();
-        read(snapshot, names).files().forEach(file -> names.add(file.name()));
+        StoredSnapshot stored = readStored(snapshot);
+        Set<String> names = new HashSet<>(stored.lists().keySet());
+        names.add(stored.name());
+        stored.contents().files().forEach(file -> names.add(file.name()));
         return names;
     }
 
-    public boolean hasChecksums(SnapshotContents.File file) {
-        return disk.unverified(file.name()).isEmpty();
+    /**
+     * Runs the {@link ChecksumMigration} unless this process has done so or is doing so, and says whether it ran to its
+     * end. A failure is only logged, since the store can be used as it is.
+     */
+    public boolean addMissingChecksums() {
+        if (!isMigrationDue.getAndSet(false)) {
+            return false;
+        }
+        try {
+            new ChecksumMigration(history, this::readStored, verifier, checksums).run();
+            contents.clear();
+            return true;
+        } catch (IOException | RuntimeException failure) {
+            LOG.warn("Cannot record the checksums of {}; will try again", disk.root(), failure);
+            isMigrationDue.set(true);
+            return false;
+        }
     }
 
-    /** Fails if the file has no checksums, and its footer contradicts the snapshot. */
-    public void requireSoundFooter(SnapshotContents.File file, StructType schema) {
-        disk.unverified(file.name()).ifPresent(path -> FooterCheck.require(path, file, schema));
+    public DataFileVerifier verifier() {
+        return verifier;
     }
 
     public Path pathOf(SnapshotContents.File file) {
@@ -145,16 +176,16 @@ public final class SnapshotMetadata {
         return inFolder.getOrDefault(path.getName(), new String[0]);
     }
 
-    private SnapshotContents read(Snapshot snapshot, Set<String> metadataFiles) throws IOException {
+    private StoredSnapshot readStored(Snapshot snapshot) throws IOException {
         try {
-            TableMetadata metadata = TableMetadataParser.fromJson(new String(disk.read(snapshot.metadata()), UTF_8));
-            metadataFiles.add(snapshot.metadata());
-            metadataFiles.add(DiskFileIO.nameOf(metadata.currentSnapshot().manifestListLocation()));
+            byte[] json = readMetadata(snapshot.metadata());
+            Map<String, FileChecksum> seal = SnapshotSeal.read(snapshot.metadata(), json);
+            var io = new DiskFileIO(disk, seal);
+            TableMetadata metadata = TableMetadataParser.fromJson(new String(json, UTF_8));
             List<SnapshotContents.File> files = new ArrayList<>();
             for (ManifestFile manifest : metadata.currentSnapshot().dataManifests(io)) {
-                metadataFiles.add(DiskFileIO.nameOf(manifest.path()));
                 try (var entries = ManifestFiles.read(manifest, io, metadata.specsById())) {
-                    entries.forEach(entry -> files.add(file(entry, metadata.schema())));
+                    entries.forEach(entry -> files.add(file(entry, metadata.schema(), seal)));
                 }
             }
             SnapshotContents table =
@@ -162,7 +193,7 @@ public final class SnapshotMetadata {
             if (table.rows() != snapshot.rows()) {
                 throw new IllegalStateException("it lists %d rows, not %d".formatted(table.rows(), snapshot.rows()));
             }
-            return table;
+            return new StoredSnapshot(snapshot.metadata(), json, !seal.isEmpty(), io.seen(), table);
         } catch (DiskFileIO.ReadFailure failure) {
             if (failure.getCause() instanceof ChecksumException damage) {
                 throw damaged(damage);
@@ -175,6 +206,21 @@ public final class SnapshotMetadata {
                     ErrorCode.CORRUPT_STORE,
                     "The snapshot %s is damaged: %s".formatted(disk.path(snapshot.metadata()), damage.getMessage()),
                     damage);
+        }
+    }
+
+    /** A seal outranks a checksum file, which a backup may have kept from before the file was sealed. */
+    private byte[] readMetadata(String name) throws IOException {
+        try {
+            return disk.read(name);
+        } catch (ChecksumException mismatch) {
+            try (InputStream in = checksums.open(name)) {
+                byte[] json = in.readAllBytes();
+                if (SnapshotSeal.read(name, json).isEmpty()) {
+                    throw mismatch;
+                }
+                return json;
+            }
         }
     }
 
@@ -193,12 +239,14 @@ public final class SnapshotMetadata {
                 .build();
     }
 
-    private static SnapshotContents.File file(DataFile entry, Schema schema) {
+    private static SnapshotContents.File file(DataFile entry, Schema schema, Map<String, FileChecksum> seal) {
+        String name = DiskFileIO.nameOf(entry.location());
         return new SnapshotContents.File(
-                DiskFileIO.nameOf(entry.location()),
+                name,
                 entry.recordCount(),
                 entry.fileSizeInBytes(),
                 List.copyOf(entry.splitOffsets()),
-                ColumnBounds.of(entry, schema));
+                ColumnBounds.of(entry, schema),
+                seal.getOrDefault(name, FileChecksum.UNKNOWN));
     }
 }

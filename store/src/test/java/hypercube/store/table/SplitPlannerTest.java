@@ -3,6 +3,7 @@ package hypercube.store.table;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.store.disk.FileChecksum;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,11 @@ class SplitPlannerTest {
                 .boxed()
                 .toList();
         return new SnapshotContents.File(
-                "file" + index, rowGroups, rowGroups * groupBytes + 100, starts, new ColumnBounds(Map.of()));
+                "file" + index,
+                rowGroups,
+                rowGroups * groupBytes + 100,
+                starts,
+                new ColumnBounds(Map.of()),
+                FileChecksum.UNKNOWN);
     }
 }

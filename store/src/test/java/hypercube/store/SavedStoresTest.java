@@ -1,0 +1,239 @@
+package hypercube.store;
+
+import static hypercube.store.Fixture.assertFails;
+import static hypercube.store.SavedStore.DAYS;
+import static hypercube.store.SavedStore.OTHER_UNIT;
+import static hypercube.store.SavedStore.TRANSFERS;
+import static hypercube.store.SavedStore.assertWhole;
+import static hypercube.store.SavedStore.damage;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.store.disk.StoreDisk;
+import hypercube.store.error.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.function.IORunnable;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.MiniDFSCluster;
+import org.apache.hadoop.hdfs.server.namenode.NameNodeAdapter;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What any build has stored opens whole, and gains checksums that no copy can lose. */
+@Tag("slow")
+class SavedStoresTest {
+    private static final String WITHOUT_CHECKSUMS = "cf07cd8";
+    private static final String WITH_DOT_FILES = "db1bdbe5";
+    private static final RetentionPolicy ONLY_THE_LATEST = new RetentionPolicy(1, Duration.ZERO);
+
+    @TempDir
+    private Path folder;
+
+    @ParameterizedTest
+    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES})
+    void opensWholeAndTakesLoadsAndExpiry(String commit) throws IOException {
+        Fixture it = unpack(commit).open();
+        assertWhole(it);
+        it.append("transfers=" + it.csv("src,dst,amount,ts\n4,5,0.25,2026-01-04 00:00:00Z\n"));
+        it.store().expire(ONLY_THE_LATEST);
+        assertEquals(List.of("[4,61.75]"), it.rows("SELECT count(*), sum(amount) FROM transfers"));
+        it.assertTidy();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES})
+    void aQueryOfOneTableProtectsThemAll(String commit) throws IOException {
+        SavedStore saved = unpack(commit);
+        saved.open().rows("FROM accounts");
+        SavedStore copy = saved.movedWithoutDotFiles();
+        assertRefusedUntilRestored(copy, damage(copy.firstDay(), OTHER_UNIT));
+    }
+
+    @Test
+    void soDoesALoadOfAnother() throws IOException {
+        SavedStore saved = unpack(WITH_DOT_FILES);
+        saved.open().replace("other=" + saved.open().csv("x\n1\n"));
+        assertProtected(saved);
+    }
+
+    @Test
+    void aFileThatFailsItsDotFileIsNotAdopted() throws IOException {
+        SavedStore saved = unpack(WITH_DOT_FILES);
+        byte[] sound = damage(saved.firstDay(), OTHER_UNIT);
+        assertRefused(saved.open());
+        assertRefusedUntilRestored(saved.movedWithoutDotFiles(), sound);
+    }
+
+    @Test
+    void norIsOneWhoseFooterContradictsItsSnapshot() throws IOException {
+        SavedStore saved = unpack(WITHOUT_CHECKSUMS);
+        assertRefusedUntilRestored(saved, damage(saved.firstDay(), file -> file.replace("dst", "dsu")));
+    }
+
+    /** The first page packs one value, in blocks of 128 with four parts each. That value, 1, becomes 2. */
+    @Test
+    void norIsOneWithADamagedPage() throws IOException {
+        SavedStore saved = unpack(WITHOUT_CHECKSUMS);
+        String packed = "\u0080\u0001\u0004\u0001";
+        byte[] sound = damage(saved.firstDay(), file -> file.replace(packed + "\u0002", packed + "\u0004"));
+        assertThrows(Exception.class, () -> saved.open().rows(TRANSFERS));
+        Files.write(saved.firstDay(), sound);
+        assertWhole(saved.open());
+    }
+
+    @Test
+    void aBackupThatKeptTheOldDotFilesOpens() throws IOException {
+        SavedStore saved = unpack(WITH_DOT_FILES);
+        Map<Path, byte[]> dotFiles = new HashMap<>();
+        for (Path file : saved.files(".crc")) {
+            dotFiles.put(file, Files.readAllBytes(file));
+        }
+        assertTrue(migrate(saved.open().disk()));
+        for (var file : dotFiles.entrySet()) {
+            Files.write(file.getKey(), file.getValue());
+        }
+        assertWhole(saved.open());
+    }
+
+    @Test
+    void aSealedFileKeepsItsPermissions() throws IOException {
+        SavedStore saved = unpack(WITH_DOT_FILES);
+        Path file = saved.files(".json").get(0);
+        long bytes = Files.size(file);
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r-----"));
+        migrate(saved.open().disk());
+        assertTrue(Files.size(file) > bytes);
+        assertEquals("r--r-----", PosixFilePermissions.toString(Files.getPosixFilePermissions(file)));
+    }
+
+    /** The dot files are lost and a file is damaged before the migration goes on. One sealed snapshot is enough. */
+    @Test
+    void aMigrationThatDiesAtAnyStepIsFinishedWithTheChecksumsThatItRecorded() throws IOException {
+        int halfDone = 0;
+        for (int step = 0; ; step++) {
+            SavedStore saved = SavedStore.unpack(WITH_DOT_FILES, folder.resolve("step-" + step));
+            if (!migrateWith(saved, step, () -> {
+                throw new IOException("died");
+            })) {
+                break;
+            }
+            if (hasSealedTransfers(saved)) {
+                halfDone++;
+            } else {
+                assertTrue(migrate(saved.open().disk()));
+            }
+            assertProtected(saved);
+        }
+        assertTrue(halfDone > 0);
+    }
+
+    @Test
+    void aRivalMayMigrateAndExpireAtAnyStep() throws IOException {
+        int step = 0;
+        for (boolean struck = true; struck; step++) {
+            SavedStore saved = SavedStore.unpack(WITH_DOT_FILES, folder.resolve("step-" + step));
+            Fixture rival = saved.open();
+            struck = migrateWith(saved, step, () -> rival.store().expire(ONLY_THE_LATEST));
+            rival.store().expire(ONLY_THE_LATEST);
+            rival.assertTidy();
+            assertProtected(saved);
+        }
+        assertTrue(step > 10);
+    }
+
+    @Test
+    void checksumsFollowAStoreToHdfsAndBack() throws IOException {
+        var base = folder.resolve("hdfs").toFile();
+        try (var cluster = new MiniDFSCluster.Builder(new Configuration(), base).build()) {
+            Fixture onHdfs = upload(unpack(WITHOUT_CHECKSUMS), cluster, "/first");
+            NameNodeAdapter.enterSafeMode(cluster.getNameNode(), false);
+            assertFalse(migrate(onHdfs.disk()));
+            assertEquals(DAYS, onHdfs.rows(TRANSFERS), "a store that cannot be written is read as it is");
+            NameNodeAdapter.leaveSafeMode(cluster.getNameNode());
+            assertWhole(onHdfs);
+
+            Path local = folder.resolve("downloaded");
+            cluster.getFileSystem().copyToLocalFile(onHdfs.disk().root(), new org.apache.hadoop.fs.Path(local.toUri()));
+            SavedStore copy = new SavedStore(local).movedWithoutDotFiles();
+            assertEquals(DAYS, copy.open().rows(TRANSFERS));
+            assertEquals(DAYS, upload(copy, cluster, "/sound").rows(TRANSFERS));
+
+            copy = copy.movedWithoutDotFiles();
+            damage(copy.firstDay(), OTHER_UNIT);
+            assertRefused(upload(copy, cluster, "/damaged"));
+            assertRefused(copy.open());
+        }
+    }
+
+    private SavedStore unpack(String commit) throws IOException {
+        return SavedStore.unpack(commit, folder.resolve(commit));
+    }
+
+    private Fixture upload(SavedStore saved, MiniDFSCluster cluster, String name) throws IOException {
+        cluster.getFileSystem()
+                .copyFromLocalFile(
+                        new org.apache.hadoop.fs.Path(saved.root().toUri()), new org.apache.hadoop.fs.Path(name));
+        return Fixture.at(cluster.getURI() + name, folder);
+    }
+
+    private static boolean migrate(StoreDisk disk) {
+        return new Store(disk, Duration.ofMinutes(5)).snapshots().addMissingChecksums();
+    }
+
+    /** False if the migration has fewer steps. */
+    private static boolean migrateWith(SavedStore saved, int step, IORunnable mishap) {
+        var calls = new AtomicInteger();
+        migrate(Interrupted.disk(saved.open().disk(), (call, proceed) -> {
+            Object answer = proceed.call();
+            if (calls.getAndIncrement() == step) {
+                mishap.run();
+            }
+            return answer;
+        }));
+        return calls.get() > step;
+    }
+
+    private static boolean hasSealedTransfers(SavedStore saved) throws IOException {
+        for (Path file : saved.files(".json")) {
+            if (Files.readString(file).contains(saved.firstDay().getFileName().toString())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static void assertProtected(SavedStore saved) throws IOException {
+        SavedStore copy = saved.movedWithoutDotFiles();
+        byte[] sound = damage(copy.firstDay(), OTHER_UNIT);
+        Store store = copy.open().store();
+        var table = store.snapshots().read(store.latest().orElseThrow().tables().get("transfers"));
+        IORunnable verify = () -> store.snapshots().verifier().requireSound(table.files(), table.schema());
+        assertEquals(DAYS.size(), table.rows());
+        assertFails(ErrorCode.CORRUPT_STORE, ".parquet", verify::run);
+        Files.write(copy.firstDay(), sound);
+        verify.run();
+    }
+
+    private static void assertRefusedUntilRestored(SavedStore saved, byte[] sound) throws IOException {
+        assertRefused(saved.open());
+        Files.write(saved.firstDay(), sound);
+        assertWhole(saved.open());
+    }
+
+    private static void assertRefused(Fixture it) {
+        assertFails(ErrorCode.CORRUPT_STORE, ".parquet", () -> it.rows(TRANSFERS));
+    }
+}
