@@ -4,6 +4,7 @@ import static scala.jdk.javaapi.CollectionConverters.asJava;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
 import hypercube.gateway.access.RequestWalker;
+import hypercube.gateway.internals.ParserCaller;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.List;
@@ -12,8 +13,6 @@ import org.apache.spark.connect.proto.SQL;
 import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.parser.ParameterContext;
 import org.apache.spark.sql.catalyst.parser.PositionalParameterContext;
-import org.apache.spark.sql.classic.SparkSession;
-import org.apache.spark.sql.connect.planner.SparkConnectPlanner;
 import org.sparkproject.connect.protobuf.Message;
 import scala.Tuple2;
 import scala.collection.immutable.Map;
@@ -41,7 +40,7 @@ public final class PositionalParameters {
     }
 
     static ParameterContext inOrder(ParameterContext context) {
-        if (!(context instanceof PositionalParameterContext positional) || !isCalledByConnect()) {
+        if (!(context instanceof PositionalParameterContext positional) || !ParserCaller.isConnectPlanner()) {
             return context;
         }
         List<Expression> given = List.copyOf(asJava(positional.params()));
@@ -54,14 +53,6 @@ public final class PositionalParameters {
             ordered[position] = given.get(next++);
         }
         return new PositionalParameterContext(asScala(List.of(ordered)).toSeq());
-    }
-
-    private static boolean isCalledByConnect() {
-        return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
-                .walk(frames -> frames.map(StackWalker.StackFrame::getDeclaringClass)
-                        .filter(caller -> caller == SparkSession.class || caller == SparkConnectPlanner.class)
-                        .limit(1)
-                        .anyMatch(caller -> caller == SparkConnectPlanner.class));
     }
 
     private static int deprecatedValues(SQL sql) {
