@@ -290,9 +290,9 @@ class OthersGoOn(OnACluster):
                 self.cluster.wait_until(lambda: self.busiest_task_seconds() > 0)
                 begun = self.busiest_task_seconds()
                 self.cluster.wait_until(lambda: self.busiest_task_seconds() > begun + 5)
+                busy = max(self.executors(), key=task_seconds)
             finally:
                 spark.interruptAll()
-        busy = max(self.executors(), key=task_seconds)
         is_freed = self.comes_true(lambda: task_seconds(busy) == 0)
         survived = alive(busy)
         self.cluster.send(signal.SIGKILL, [{"pid": busy, "role": "executor"}])
@@ -346,7 +346,18 @@ def is_ready(gateway):
 
 
 def task_seconds(executor):
-    """The most processor time that one of its threads for tasks has had, among those that are at work now."""
+    """The most processor time that one of its threads for tasks has had, among those that are at work now.
+
+    The JVM pauses a working thread now and then, so it looks several times before it says that there is none.
+    """
+    for _ in range(20):
+        if seconds := running_task_seconds(executor):
+            return seconds
+        time.sleep(0.025)
+    return 0
+
+
+def running_task_seconds(executor):
     seconds = [0]
     for stat in Path(f"/proc/{executor}/task").glob("*/stat"):
         with contextlib.suppress(OSError):

@@ -59,7 +59,10 @@ final class PlanningLimit private (limit: Duration, isGivenUp: BooleanSupplier, 
         onExceeded.run()
       }
       // A thread that is given up has the time until the next look to notice that by itself.
-      if ((isExceeded || wasGivenUp) && mayBeStopped(thread)) thread.stop()
+      if ((isExceeded || wasGivenUp) && mayBeStopped(thread)) {
+        thread.stop()
+        PendingStop.deliver(mayBeStopped(thread))
+      }
       wasGivenUp = thread.isInterrupted || isGivenUp.getAsBoolean
     }
   }
