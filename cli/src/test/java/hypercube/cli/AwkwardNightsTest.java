@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -33,8 +32,8 @@ class AwkwardNightsTest {
         var night = terminal.start("night", "batch", "--out", "out");
         try {
             night.await(() -> terminal.has("out/night.json"));
-            var limit = Instant.now().plusSeconds(20);
-            night.await(() -> terminal.has("out/ada/good") || Instant.now().isAfter(limit));
+            var clock = new UnstarvedClock(night.process());
+            night.await(() -> terminal.has("out/ada/good") || clock.elapsed().toSeconds() >= 20);
             assertTrue(terminal.has("out/ada/good"), "The good query has no result");
         } finally {
             night.process().destroyForcibly().waitFor();

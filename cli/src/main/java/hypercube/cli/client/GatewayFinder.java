@@ -8,10 +8,12 @@ import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Finds a gateway that answers. All are tried at once, so one that is frozen delays nobody. An unready one comes last. */
@@ -29,6 +31,8 @@ final class GatewayFinder implements Supplier<GatewaySession> {
 
     private final List<GatewayUrl> urls;
     private final Preference preference;
+    private final InstantSource clock;
+    private final Consumer<Duration> pause;
     /** The gateway that was chosen last. It has let us down since, so it is chosen again only if no other answers. */
     private volatile String previous = "";
 
@@ -54,6 +58,12 @@ final class GatewayFinder implements Supplier<GatewaySession> {
     }
 
     GatewayFinder(List<GatewayUrl> urls, Preference preference) {
+        this(urls, preference, InstantSource.system(), BackgroundThreads::pause);
+    }
+
+    GatewayFinder(List<GatewayUrl> urls, Preference preference, InstantSource clock, Consumer<Duration> pause) {
+        this.clock = clock;
+        this.pause = pause;
         this.urls = urls;
         this.preference = preference;
     }
@@ -73,15 +83,15 @@ final class GatewayFinder implements Supplier<GatewaySession> {
             rejectBadCredentials(calls);
             // A frozen gateway holds the first calls for as long as the whole patience, so that begins only now.
             if (limit == null) {
-                limit = Instant.now().plus(PATIENCE);
-            } else if (Instant.now().isAfter(limit)) {
+                limit = clock.instant().plus(PATIENCE);
+            } else if (clock.instant().isAfter(limit)) {
                 throw new CodedException(
                         ErrorCode.GATEWAY_UNAVAILABLE,
                         "No gateway answers at %s, or none reaches the cluster. Check the address and `hypercube cluster status`, and try again. A secure gateway answers only with HYPERCUBE_TOKEN set."
                                 .formatted(
                                         urls.stream().map(GatewayUrl::address).collect(joining(", "))));
             }
-            BackgroundThreads.pause(BETWEEN_ROUNDS);
+            pause.accept(BETWEEN_ROUNDS);
         }
     }
 

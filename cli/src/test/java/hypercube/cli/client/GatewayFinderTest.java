@@ -8,7 +8,11 @@ import hypercube.gateway.CodedFailure;
 import hypercube.store.error.ErrorCode;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -19,18 +23,19 @@ class GatewayFinderTest {
     /** The gateway is frozen for all of the first call, and is then restarted. */
     @Test
     void aCallThatAFrozenGatewayHoldsDoesNotUseUpThePatience() throws Exception {
+        var now = new AtomicReference<>(Instant.EPOCH);
+        Consumer<Duration> pass = time -> now.updateAndGet(before -> before.plus(time));
         CompletableFuture<GatewaySession> search;
         try (var frozen = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
             var urls = GatewayUrl.parseAll("sc://127.0.0.1:" + frozen.getLocalPort());
-            search = BackgroundThreads.supply(new GatewayFinder(urls, GatewayFinder.Preference.WARM));
+            search = BackgroundThreads.supply(new GatewayFinder(urls, GatewayFinder.Preference.WARM, now::get, pass));
             try (var held = frozen.accept()) {
-                Thread.sleep(21_000);
+                pass.accept(Duration.ofSeconds(21));
             }
         }
-        Thread.sleep(8_000);
-        assertFalse(search.isDone(), "It has given up without asking again.");
         assertEquals(
                 ErrorCode.GATEWAY_UNAVAILABLE,
                 CodedFailure.of(assertThrows(Exception.class, search::join)).code());
+        assertFalse(now.get().isBefore(Instant.ofEpochSecond(21 + 20)), "It has given up early, at " + now);
     }
 }
