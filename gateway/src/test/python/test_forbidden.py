@@ -131,9 +131,11 @@ def test_a_path_is_no_table(ann):
         ann.sql("SELECT * FROM text.`/etc/passwd`").collect()
 
 
-def test_variables_are_not_substituted(ann):
-    row = ann.sql("SELECT '${sparkconf:spark.authenticate.secret}', '${spark.authenticate.secret}'").first()
-    assert SECRET not in str(row)
+@pytest.mark.parametrize("name", ["sparkconf:spark.authenticate.secret", "spark.authenticate.secret", "country"])
+def test_variables_are_not_substituted(ann, name):
+    with pytest.raises(Exception, match="cannot be used at a secure gateway") as refusal:
+        ann.sql("SELECT '${" + name + "}'").first()
+    assert SECRET not in str(refusal.value)
 
 
 @pytest.mark.parametrize("token", ["guess", "ann.guess", "admin", "."])

@@ -1,5 +1,6 @@
 package hypercube.cli.shell;
 
+import hypercube.gateway.sql.SqlLexer;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
 import java.util.ArrayList;
@@ -8,7 +9,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
@@ -25,7 +25,7 @@ record StatementSplitter(List<String> whole, String rest) {
 
     static StatementSplitter in(String text) {
         int[] characters = text.codePoints().toArray();
-        var lexer = lexerOf(text);
+        var lexer = SqlLexer.of(text);
         var whole = new ArrayList<String>();
         int start = 0;
         boolean hasBegun = false;
@@ -66,18 +66,12 @@ record StatementSplitter(List<String> whole, String rest) {
 
     /** A statement's first word in lower case, such as "select"; empty if it begins with a parenthesis. */
     static String verbOf(String statement) {
-        Optional<Token> first = Stream.generate(lexerOf(statement)::nextToken)
+        Optional<Token> first = Stream.generate(SqlLexer.of(statement)::nextToken)
                 .filter(StatementSplitter::isCode)
                 .findFirst();
         return first.filter(token -> token.getType() != Token.EOF)
                 .map(token -> token.getText().split("\\W", 2)[0].toLowerCase(Locale.ROOT))
                 .orElse("");
-    }
-
-    /** The lexer expects capitals. Each character is changed by itself, so that all keep their positions. */
-    private static SqlBaseLexer lexerOf(String text) {
-        int[] capitals = text.codePoints().map(Character::toUpperCase).toArray();
-        return new SqlBaseLexer(CharStreams.fromString(new String(capitals, 0, capitals.length)));
     }
 
     private static boolean isCode(Token token) {

@@ -5,6 +5,7 @@ import hypercube.gateway.internals.RemoteConnectClient;
 import hypercube.gateway.query.AvailableExecutors;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.sql.DriverSettings;
+import hypercube.gateway.sql.SessionCatalogGuard;
 import hypercube.spark.limits.GreedyTaskPlugin;
 import hypercube.store.catalog.VersionScope;
 import java.nio.file.Path;
@@ -42,6 +43,7 @@ public final class SessionFactory {
                 .setIfMissing("spark.ui.enabled", "false");
         var session = org.apache.spark.sql.classic.SparkSession.builder()
                 .config(DriverSettings.addTo(conf))
+                .withExtensions(SessionCatalogGuard::refuseViews)
                 .create();
         SparkContext spark = session.sparkContext();
         ServerContext.open(spark, new AvailableExecutors.Local(spark.defaultParallelism()), Optional.empty());

@@ -12,6 +12,7 @@ public final class GatewayExtension implements SparkSessionExtensionsProvider {
         extensions.injectParser((session, parser) -> new GatewayParser((SparkSession) session, parser));
         extensions.injectPlanNormalizationRule(session -> new LocalProcedureResultRule());
         extensions.injectPlanNormalizationRule(session -> new FileListingRule((SparkSession) session));
+        SessionCatalogGuard.refuseAllButViews(extensions);
         return BoxedUnit.UNIT;
     }
 }

@@ -36,7 +36,7 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
         Matcher explain = EXPLAIN_ANALYZE.matcher(sql);
         return explain.lookingAt()
                 ? explainAnalyze(sql.substring(explain.end()))
-                : statement(limited().parsePlan(sql));
+                : statement(limited().parsePlan(withVariables(sql)));
     }
 
     /** Spark would print a call's arguments into its text, queries and files' bytes among them, and parse it again. */
@@ -51,34 +51,35 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
             }
         }
         ParameterGuard.check(context);
-        return statement(
-                limited().parsePlanWithParameters(sql, PastedParameter.allIn(PositionalParameters.inOrder(context))));
+        return statement(limited()
+                .parsePlanWithParameters(
+                        withVariables(sql), PastedParameter.allIn(PositionalParameters.inOrder(context))));
     }
 
     @Override
     public LogicalPlan parseQuery(String sql) throws ParseException {
-        return checked(limited().parseQuery(sql));
+        return checked(limited().parseQuery(withVariables(sql)));
     }
 
     @Override
     public Expression parseExpression(String sql) throws ParseException {
-        return checked(limited().parseExpression(sql));
+        return checked(limited().parseExpression(withVariables(sql)));
     }
 
     @Override
     public TableIdentifier parseTableIdentifier(String sql) throws ParseException {
-        return limited().parseTableIdentifier(sql);
+        return limited().parseTableIdentifier(withVariables(sql));
     }
 
     @Override
     public FunctionIdentifier parseFunctionIdentifier(String sql) throws ParseException {
-        return limited().parseFunctionIdentifier(sql);
+        return limited().parseFunctionIdentifier(withVariables(sql));
     }
 
     /** Our tables are in no database, and {@code catalog.listTables()} has that empty name parsed. */
     @Override
     public Seq<String> parseMultipartIdentifier(String sql) throws ParseException {
-        return sql.isEmpty() ? List$.MODULE$.empty() : limited().parseMultipartIdentifier(sql);
+        return sql.isEmpty() ? List$.MODULE$.empty() : limited().parseMultipartIdentifier(withVariables(sql));
     }
 
     @Override
@@ -94,6 +95,10 @@ record GatewayParser(SparkSession session, ParserInterface spark) implements Par
     @Override
     public DataType parseDataType(String sql) throws ParseException {
         return limited().parseDataType(sql);
+    }
+
+    private String withVariables(String sql) {
+        return new TextVariables(session).pasteInto(sql);
     }
 
     private ParserInterface limited() {

@@ -1,0 +1,162 @@
+package hypercube.gateway.sql;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import hypercube.gateway.CodedFailure;
+import hypercube.gateway.client.SessionFactory;
+import hypercube.store.error.ErrorCode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Spark would confirm these statements, though what they make does not last or their variables have no value. */
+class MisleadingStatementsTest {
+    @TempDir
+    static Path home;
+
+    private static SparkSession engine;
+
+    private SparkSession session;
+
+    @BeforeAll
+    static void start() {
+        Map<String, String> settings = Map.of(
+                "spark.master", "local[2]",
+                "spark.sql.warehouse.dir", home.resolve("warehouse").toString(),
+                "spark.vault.password", "sesame");
+        settings.forEach(System::setProperty);
+        engine = SessionFactory.embedded(home);
+        settings.keySet().forEach(System::clearProperty);
+    }
+
+    @BeforeEach
+    void open() {
+        session = engine.newSession();
+    }
+
+    @AfterAll
+    static void stop() {
+        engine.stop();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE made USING parquet AS SELECT 1 AS id",
+                "CREATE TABLE made (id INT)",
+                "CREATE TABLE made LIKE model USING parquet",
+                "CREATE VIEW made AS SELECT 1 AS id",
+                "CREATE DATABASE made",
+                "ALTER DATABASE default SET PROPERTIES ('made' = 'yes')",
+                "COMMENT ON DATABASE default IS 'made'",
+                "CREATE FUNCTION made() RETURN 1",
+                "CREATE FUNCTION made AS 'some.Function'",
+                "EXECUTE IMMEDIATE 'CREATE TABLE made (id INT)'",
+                "BEGIN CREATE TABLE IDENTIFIER('ma' || 'de') (id INT); END"
+            })
+    void nothingIsMadeInACatalogThatDoesNotLast(String sql) {
+        session.sql("USE spark_catalog.default");
+        session.sql("CREATE TEMP VIEW model AS SELECT 1 AS id");
+        assertRefused(ErrorCode.FORBIDDEN, "only in memory", () -> session.sql(sql));
+    }
+
+    @Test
+    void aDataFrameIsNotSavedThereEither() {
+        session.sql("USE spark_catalog.default");
+        String files = home.resolve("files").toString();
+        session.range(3).write().parquet(files);
+        for (Executable save : List.<Executable>of(
+                () -> session.range(3).write().saveAsTable("saved"),
+                () -> session.range(3).write().mode("append").saveAsTable("saved"),
+                () -> session.range(3).writeTo("saved").create(),
+                () -> session.catalog().createTable("saved", files),
+                () -> session.readStream().format("rate").load().writeStream().toTable("saved"))) {
+            assertRefused(ErrorCode.FORBIDDEN, "only in memory", save);
+        }
+        assertFalse(Files.exists(home.resolve("warehouse/saved")));
+    }
+
+    @Test
+    void whatIsCalledTemporaryCanStillBeMade() {
+        session.sql("USE spark_catalog.default");
+        session.sql("CREATE TEMPORARY FUNCTION seven() RETURN '7'");
+        session.sql("CREATE GLOBAL TEMP VIEW shared AS SELECT '1' AS n");
+        session.sql("CACHE TABLE kept AS SELECT n FROM global_temp.shared");
+        assertEquals("17", session.sql("SELECT n || seven() FROM kept").first().getString(0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"${country}", "${hivevar:country}", "${env:NO_COUNTRY}", "${system:country}", "${var:country}"})
+    void aVariableWithoutAValueIsRefused(String variable) {
+        String condition = "'KY' = '" + variable + "'";
+        String sql = "SELECT '--' WHERE " + condition;
+        for (Executable query : List.<Executable>of(
+                () -> show(sql),
+                () -> session.sql(sql),
+                () -> session.sql(sql + " AND 1 = ?", new Object[] {1}),
+                () -> session.sql("EXPLAIN ANALYZE " + sql),
+                () -> session.range(1).where(condition))) {
+            assertRefused(ErrorCode.BAD_SQL, variable + " has no value", query);
+        }
+    }
+
+    @Test
+    void aValueMayNameAnotherVariable() {
+        session.conf().set("place", "in ${country}");
+        assertRefused(ErrorCode.BAD_SQL, "${country} has no value", () -> show("SELECT '${place}'"));
+        session.sql("SET country = KY");
+        assertEquals("in KY", show("SELECT '${place}'"));
+        session.conf().set("country", "${place}");
+        assertRefused(ErrorCode.BAD_SQL, "refers to itself", () -> show("SELECT '${place}'"));
+    }
+
+    /** Spark would hide the last two, for the "url" and the "token" in them. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "$1", "Burlington", "tokenised"})
+    void aValueIsPastedAsItWasSet(String value) {
+        session.conf().set("word", value);
+        assertEquals(value, show("SELECT '${word}'"));
+    }
+
+    @Test
+    void aSettingGivesItsDefaultButNoSecret() {
+        assertEquals("true false", show("SELECT '${spark.hypercube.reduce} ${spark.sql.caseSensitive}'"));
+        assertRefused(ErrorCode.BAD_SQL, "a secret", () -> show("SELECT '${spark.vault.password}'"));
+    }
+
+    @Test
+    void commentsAndParametersHaveNoVariables() {
+        assertEquals("😀${x}", show("-- 😀 needs ${day}\nSELECT /* or ${week} */ '😀$' '{x}'"));
+        assertEquals(
+                "${x}",
+                session.sql("SELECT :text", Map.of("text", "${x}")).first().getString(0));
+        session.conf().set("spark.sql.variable.substitute", false);
+        assertEquals("${x}", show("SELECT '${x}'"));
+    }
+
+    private String show(String sql) {
+        return SessionFactory.call(session, "CALL show(:sql)", Map.of("sql", sql))
+                .get(0)
+                .getString(0);
+    }
+
+    private static void assertRefused(ErrorCode code, String words, Executable statement) {
+        CodedFailure failure = CodedFailure.of(assertThrows(Exception.class, statement));
+        assertEquals(code, failure.code(), failure.message());
+        assertTrue(failure.message().contains(words), failure.message());
+    }
+}
