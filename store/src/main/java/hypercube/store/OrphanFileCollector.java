@@ -15,7 +15,9 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Deletes the files that no version needs. It is safe beside loads, queries and other collectors. */
 record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins pins, SnapshotMetadata snapshots) {
@@ -27,7 +29,7 @@ record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins p
         List<StoreDisk.Entry> loads = disk.list(LoadTransaction.DATA);
         disk.catchUp(LoadTransaction.DATA);
         Set<String> open = LoadTransaction.open(disk);
-        Set<String> needed = neededFiles();
+        NavigableSet<String> needed = neededFiles();
 
         long deleted = 0;
         for (StoreDisk.Entry load : loads) {
@@ -38,9 +40,9 @@ record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins p
         return deleted;
     }
 
-    private Set<String> neededFiles() throws IOException {
+    private NavigableSet<String> neededFiles() throws IOException {
         Set<Snapshot> seen = new HashSet<>();
-        Set<String> files = new HashSet<>();
+        NavigableSet<String> files = new TreeSet<>();
         Deque<LoadVersion> versions = new ArrayDeque<>(history.readable());
         versions.addAll(pins.held());
         while (!versions.isEmpty()) {
@@ -67,15 +69,21 @@ record OrphanFileCollector(StoreDisk disk, VersionHistory history, VersionPins p
         return files;
     }
 
-    private long sweep(String folder, Set<String> needed) throws IOException {
-        List<StoreDisk.Entry> files = disk.list(folder);
-        List<String> unneeded = files.stream()
+    private long sweep(String folder, NavigableSet<String> needed) throws IOException {
+        List<String> unneeded = disk.list(folder).stream()
                 .map(file -> folder + "/" + file.name())
-                .filter(file -> !needed.contains(file))
+                .filter(file -> !isNeeded(file, needed))
                 .toList();
-        for (String name : unneeded.size() == files.size() ? List.of(folder) : unneeded) {
+        // Only the versions decide whether the whole folder goes. A listing may lack files.
+        for (String name : isNeeded(folder, needed) ? unneeded : List.of(folder)) {
             disk.delete(name);
         }
         return unneeded.size();
+    }
+
+    /** Whether a version names this file, or any file under this folder. */
+    private static boolean isNeeded(String name, NavigableSet<String> needed) {
+        String next = needed.ceiling(name + "/");
+        return needed.contains(name) || next != null && next.startsWith(name + "/");
     }
 }

@@ -99,7 +99,7 @@ public final class LoadTransaction implements AutoCloseable {
     private boolean wonAfterAll(long number, Exception failure) {
         try {
             disk.delete(DRAFTS + "/" + id);
-            return won(number);
+            return history.latest() >= number && won(number);
         } catch (IOException | RuntimeException stillFailing) {
             failure.addSuppressed(stillFailing);
             throw new CodedException(
@@ -112,9 +112,9 @@ public final class LoadTransaction implements AutoCloseable {
         }
     }
 
+    /** Only a rival's manifest lets this load delete its files. If it merely finds none, it leaves them to the collector. */
     private boolean won(long number) throws IOException {
-        mayBePublished =
-                history.latest() >= number && history.manifest(number).load().equals(id);
+        mayBePublished = history.manifest(number).load().equals(id);
         if (mayBePublished) {
             disk.sync(VersionHistory.VERSIONS);
         }
