@@ -1,13 +1,19 @@
 package org.apache.hadoop.hdfs.server.blockmanagement;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.hadoop.hdfs.protocol.Block;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.blockmanagement.CorruptReplicasMap.Reason;
 import org.apache.hadoop.hdfs.server.namenode.FSNamesystem;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
+import org.apache.hadoop.hdfs.server.protocol.DatanodeStorage.State;
 import org.apache.hadoop.util.Daemon;
 import org.apache.hadoop.util.ServicePlugin;
 import org.slf4j.Logger;
@@ -18,69 +24,115 @@ import org.slf4j.LoggerFactory;
  *
  * <p>HDFS deletes a damaged copy only once it has been replaced, and never replaces it on the same DataNode. So with
  * three DataNodes it would stay for ever. This deletes it first, as HDFS does with a copy that was damaged while it was
- * written. The class is in HDFS's package because there is no public way to do so.
+ * written. A copy counts as good merely because nobody has reported it, and damaged copies may between them still have
+ * every byte. So a last good copy is read in full before another is deleted.
+ *
+ * <p>The class is in HDFS's package because there is no public way to do so.
  */
 public final class DamagedReplicaRemover implements ServicePlugin {
     private static final Logger LOG = LoggerFactory.getLogger(DamagedReplicaRemover.class);
-    private static final int LEAST_GOOD_COPIES = 2;
     private static final long PERIOD_SECONDS = 3;
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(Daemon::new);
 
-    @Override
-    public void start(Object namenode) {
-        var files = ((NameNode) namenode).getNamesystem();
-        timer.scheduleWithFixedDelay(() -> look(files), PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
+    private FSNamesystem files;
+    private BlockManager blocks;
+    private ReplicaVerifier verifier;
+
+    /** A damaged copy that is in the way, and the copies that count as good. */
+    private record Removal(DatanodeDescriptor damaged, List<DatanodeStorageInfo> good, ExtendedBlock block) {
+        LocatedBlock goodCopies() {
+            return BlockManager.newLocatedBlock(block, good.toArray(DatanodeStorageInfo[]::new), 0, false);
+        }
     }
 
-    private static void look(FSNamesystem files) {
-        var blocks = files.getBlockManager();
+    @Override
+    public void start(Object service) {
+        var namenode = (NameNode) service;
+        files = namenode.getNamesystem();
+        blocks = files.getBlockManager();
+        verifier = new ReplicaVerifier(namenode);
+        timer.scheduleWithFixedDelay(this::look, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private void look() {
         if (blocks.getCorruptBlocks() == 0) {
             return;
         }
-        files.writeLock();
         try {
-            // This is false on a standby, whose knowledge lags.
-            if (blocks.isPopulatingReplQueues() && !files.isInSafeMode()) {
-                for (var damaged : List.copyOf(blocks.corruptReplicas.getCorruptBlocksSet())) {
-                    makeRoom(blocks, damaged);
-                }
-            }
+            locked(() -> List.copyOf(blocks.corruptReplicas.getCorruptBlocksSet()))
+                    .forEach(this::makeRoom);
         } catch (RuntimeException failure) {
             LOG.warn("Could not look for damaged copies, and will try again", failure);
+        }
+    }
+
+    /** The lock is given up while a copy is read, so the plan is carried out only if it is still the same. */
+    private void makeRoom(Block reported) {
+        locked(() -> plan(reported))
+                .filter(removal -> removal.good().size() > 1 || verifier.isIntact(removal.goodCopies()))
+                .ifPresent(removal -> deleteIfStillPlanned(reported, removal));
+    }
+
+    private Optional<Removal> plan(Block reported) {
+        // The first is false on a standby, whose knowledge lags.
+        if (!blocks.isPopulatingReplQueues() || files.isInSafeMode()) {
+            return Optional.empty();
+        }
+        var block = blocks.getStoredBlock(reported);
+        if (block == null || block.isDeleted() || !block.isComplete() || block.isStriped()) {
+            return Optional.empty();
+        }
+        var datanodes = blocks.getDatanodeManager();
+        if (block.numNodes() < datanodes.getNumLiveDataNodes()) {
+            return Optional.empty();
+        }
+        DatanodeDescriptor damaged = null;
+        var good = new ArrayList<DatanodeStorageInfo>();
+        for (var storage : blocks.getStorages(block)) {
+            var holder = storage.getDatanodeDescriptor();
+            // HDFS still counts the copy on a silent DataNode, which may be gone.
+            if (holder.isStale(datanodes.getStaleInterval())) {
+                return Optional.empty();
+            }
+            if (blocks.isReplicaCorrupt(block, holder)) {
+                damaged = holder;
+            } else if (holder.isInService() && storage.getState() == State.NORMAL && !blocks.isExcess(holder, block)) {
+                good.add(storage);
+            }
+        }
+        return damaged == null || good.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Removal(damaged, good, new ExtendedBlock(blocks.getBlockPoolId(), new Block(block))));
+    }
+
+    private void deleteIfStillPlanned(Block reported, Removal removal) {
+        files.writeLock();
+        try {
+            if (plan(reported).equals(Optional.of(removal))) {
+                delete(reported, removal.damaged());
+            }
         } finally {
             files.writeUnlock();
         }
     }
 
-    private static void makeRoom(BlockManager blocks, Block reported) {
+    private void delete(Block reported, DatanodeDescriptor damaged) {
         var block = blocks.getStoredBlock(reported);
-        if (block == null || block.isDeleted() || !block.isComplete() || block.isStriped()) {
-            return;
-        }
-        var datanodes = blocks.getDatanodeManager();
-        var copies = blocks.countNodes(block);
-        if (copies.liveReplicas() < LEAST_GOOD_COPIES || block.numNodes() < datanodes.getNumLiveDataNodes()) {
-            return;
-        }
-        DatanodeDescriptor damaged = null;
-        for (var storage : blocks.getStorages(block)) {
-            var holder = storage.getDatanodeDescriptor();
-            // HDFS still counts the copy on a silent DataNode, which may be gone.
-            if (holder.isStale(datanodes.getStaleInterval())) {
-                return;
-            }
-            if (blocks.isReplicaCorrupt(block, holder)) {
-                damaged = holder;
-            }
-        }
-        if (damaged != null) {
-            LOG.warn("Deleting the damaged copy of {} on {}, so that a good one can take its place", block, damaged);
-            // A DataNode deletes a copy only under that copy's own generation stamp. One that it left half written has
-            // an older stamp than the block.
-            boolean outdated = Reason.GENSTAMP_MISMATCH.toString().equals(blocks.getCorruptReason(block, damaged));
-            blocks.addToInvalidates(new Block(outdated ? reported : block), damaged);
-            blocks.removeStoredBlock(block, damaged);
+        LOG.warn("Deleting the damaged copy of {} on {}, so that a good one can take its place", block, damaged);
+        // A DataNode deletes a copy only under that copy's own generation stamp. One that it left half written has
+        // an older stamp than the block.
+        boolean outdated = Reason.GENSTAMP_MISMATCH.toString().equals(blocks.getCorruptReason(block, damaged));
+        blocks.addToInvalidates(new Block(outdated ? reported : block), damaged);
+        blocks.removeStoredBlock(block, damaged);
+    }
+
+    private <T> T locked(Supplier<T> reading) {
+        files.readLock();
+        try {
+            return reading.get();
+        } finally {
+            files.readUnlock();
         }
     }
 

@@ -1,30 +1,28 @@
 package org.apache.hadoop.hdfs.server.blockmanagement;
 
+import static org.apache.hadoop.hdfs.InProcessHdfs.ANY_PORT;
+import static org.apache.hadoop.hdfs.InProcessHdfs.await;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.Callable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.InProcessHdfs;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
-import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,7 +31,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** A NameNode and three DataNodes run in this process. */
 @Tag("slow")
 class DamagedReplicaRemoverTest {
-    private static final String ANY_PORT = "127.0.0.1:0";
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
     @TempDir
@@ -43,19 +40,10 @@ class DamagedReplicaRemoverTest {
     private NameNode namenode;
     private final List<DataNode> datanodes = new ArrayList<>();
 
-    /** The servers look for the folders of their web pages on the class path. */
-    @BeforeAll
-    static void makeFoldersForPages() throws Exception {
-        var classes = DamagedReplicaRemoverTest.class.getProtectionDomain().getCodeSource();
-        for (var pages : List.of("hdfs", "datanode", "static")) {
-            Files.createDirectories(Path.of(classes.getLocation().toURI()).resolve("webapps/" + pages));
-        }
-    }
-
     @BeforeEach
     void formatAndStart() throws Exception {
         new Random(1).nextBytes(bytes);
-        DefaultMetricsSystem.setMiniClusterMode(true);
+        InProcessHdfs.prepare();
         NameNode.format(settings());
         start();
     }
@@ -84,27 +72,57 @@ class DamagedReplicaRemoverTest {
     }
 
     @Test
-    @KnownIssue(name = "two-damaged-copies-stay", failsWith = "a second good copy")
-    void aBlockWithTwoDamagedCopiesGetsASecondGoodOne() throws Exception {
+    void aBlockWithTwoDamagedCopiesGetsASecondGoodOneAndAThird() throws Exception {
         try (var client = client()) {
-            try (var file = client.create("/file", false)) {
-                file.write(bytes);
-            }
-            await("three good copies", PATIENCE, () -> goodCopies(client) == 3);
-            var block = client.getLocatedBlocks("/file", 0).get(0).getBlock();
-            var holders = new DatanodeInfo[2];
-            for (int i = 0; i < holders.length; i++) {
+            var block = writeThreeCopies(client);
+            for (int i = 0; i < 2; i++) {
                 Files.write(copy(i, block.getBlockName()), new byte[bytes.length]);
-                holders[i] = new DatanodeInfo.DatanodeInfoBuilder()
-                        .setNodeID(datanodes.get(i).getDatanodeId())
-                        .build();
             }
-            // One report names both, so the plugin never sees only one of them.
-            client.reportBadBlocks(new LocatedBlock[] {new LocatedBlock(block, holders)});
+            reportTwoCopies(client, block);
             assertEquals(1, goodCopies(client));
 
             await("a second good copy", Duration.ofSeconds(10), () -> goodCopies(client) >= 2);
+            await("a third", PATIENCE, () -> goodCopies(client) == 3);
+            for (int i = 0; i < 3; i++) {
+                assertArrayEquals(bytes, Files.readAllBytes(copy(i, block.getBlockName())));
+            }
         }
+    }
+
+    /** Each copy is damaged in another place, so between them they still have every byte. */
+    @Test
+    void noCopyIsDeletedIfTheLastGoodOneIsDamagedToo() throws Exception {
+        try (var client = client()) {
+            var block = writeThreeCopies(client);
+            for (int i = 0; i < 3; i++) {
+                var damaged = bytes.clone();
+                damaged[i * (bytes.length - 1) / 2] ^= 1;
+                Files.write(copy(i, block.getBlockName()), damaged);
+            }
+            reportTwoCopies(client, block);
+
+            await("a report of the last copy", PATIENCE, () -> goodCopies(client) == 0);
+            assertEquals(3, client.getLocatedBlocks("/file", 0).get(0).getLocations().length);
+        }
+    }
+
+    private ExtendedBlock writeThreeCopies(DFSClient client) throws Exception {
+        try (var file = client.create("/file", false)) {
+            file.write(bytes);
+        }
+        await("three good copies", PATIENCE, () -> goodCopies(client) == 3);
+        return client.getLocatedBlocks("/file", 0).get(0).getBlock();
+    }
+
+    /** One report names both, so the plugin never sees only one of them. */
+    private void reportTwoCopies(DFSClient client, ExtendedBlock block) throws IOException {
+        var holders = datanodes.stream()
+                .limit(2)
+                .map(datanode -> new DatanodeInfo.DatanodeInfoBuilder()
+                        .setNodeID(datanode.getDatanodeId())
+                        .build())
+                .toArray(DatanodeInfo[]::new);
+        client.reportBadBlocks(new LocatedBlock[] {new LocatedBlock(block, holders)});
     }
 
     private static int goodCopies(DFSClient client) throws IOException {
@@ -173,14 +191,6 @@ class DamagedReplicaRemoverTest {
             namenode.stop();
             namenode.join();
             namenode = null;
-        }
-    }
-
-    private static void await(String what, Duration limit, Callable<Boolean> condition) throws Exception {
-        var deadline = Instant.now().plus(limit);
-        while (!condition.call()) {
-            assertTrue(Instant.now().isBefore(deadline), "Waited in vain for " + what);
-            Thread.sleep(100);
         }
     }
 }
