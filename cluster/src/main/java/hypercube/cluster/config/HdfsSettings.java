@@ -5,6 +5,7 @@ import hypercube.cluster.spec.DaemonRole;
 import hypercube.cluster.spec.Machine;
 import hypercube.cluster.spec.Port;
 import hypercube.cluster.spec.SecretsFolder;
+import hypercube.store.disk.StoreDisk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.URI;
@@ -81,7 +82,8 @@ public final class HdfsSettings {
                 .set(PROXY_PROVIDER, "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider")
                 .set("dfs.ha.automatic-failover.enabled", true)
                 .set("ha.zookeeper.quorum", spec.endpoints(DaemonRole.ZOOKEEPER, Port.ZOOKEEPER))
-                // The journals' epochs already shut a deposed NameNode out.
+                .set(StoreDisk.NEVER_STALE_PREFIX + SERVICE, true)
+                // The journals' epochs shut a deposed NameNode out, and ConfirmingNameNode extends that to reads.
                 .set("dfs.ha.fencing.methods", "shell(true)");
         for (var namenode : namenodes) {
             var suffix = SERVICE + "." + id(namenode);
@@ -103,7 +105,8 @@ public final class HdfsSettings {
                 .set("dfs.journalnode.http-address", context.endpoint(Port.JOURNAL_WEB))
                 .set("dfs.journalnode.http-bind-host", context.machine().address())
                 .set("dfs.namenode.name.dir", folders.of(DaemonRole.NAMENODE).toUri())
-                .set("dfs.namenode.handler.count", 10 + spec.machines().size() / 10)
+                // A handler waits for the journals in each call.
+                .set("dfs.namenode.handler.count", 32 + spec.machines().size() / 10)
                 .set("dfs.namenode.datanode.registration.ip-hostname-check", false)
                 .set("dfs.ha.zkfc.port", spec.port(Port.FAILOVER))
                 .set("dfs.datanode.data.dir", folders.of(DaemonRole.DATANODE).toUri())

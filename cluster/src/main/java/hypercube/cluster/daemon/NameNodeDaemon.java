@@ -23,7 +23,8 @@ import org.apache.commons.lang3.ArrayUtils;
  * own, however old. Either way it starts as a standby, and reads the journals to their end before it may lead.
  */
 public final class NameNodeDaemon implements Daemon {
-    private static final String MAIN = "org.apache.hadoop.hdfs.server.namenode.NameNode";
+    private static final String MAIN = "org.apache.hadoop.hdfs.server.namenode.ConfirmingNameNode";
+    private static final String SETUP = "org.apache.hadoop.hdfs.server.namenode.NameNode";
     private static final Duration LONGEST_COPY = Duration.ofMinutes(10);
 
     private final NodeContext context;
@@ -81,7 +82,7 @@ public final class NameNodeDaemon implements Daemon {
         var fresh = folder.resolveSibling("namenode.new");
         FileUtils.deleteDirectory(fresh.toFile());
         var arguments = ArrayUtils.addFirst(how, "-Ddfs.namenode.name.dir=" + fresh.toUri());
-        if (SetupCommand.run(new JvmCommand(context, DaemonRole.NAMENODE), LONGEST_COPY, MAIN, arguments) != 0) {
+        if (SetupCommand.run(new JvmCommand(context, DaemonRole.NAMENODE), LONGEST_COPY, SETUP, arguments) != 0) {
             return false;
         }
         FileSync.tree(fresh);

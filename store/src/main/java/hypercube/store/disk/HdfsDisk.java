@@ -113,11 +113,16 @@ record HdfsDisk(Path root, Configuration hadoop) implements StoreDisk {
     }
 
     /**
-     * A NameNode that was deposed while cut off still answers reads. It cannot journal a change. Nor can one in safe mode,
-     * which is therefore believed only if there is no other that could have taken over. If there is one, it soon leads.
+     * Our own cluster's HDFS needs nothing. In another, a NameNode that was deposed and not fenced still answers reads. It
+     * cannot journal a change. Nor can one in safe mode, which is therefore believed only if there is no other that could
+     * have taken over. If there is one, it soon leads. This does not replace fencing, since a client may change NameNode
+     * between any two calls.
      */
     @Override
     public void catchUp(String folder) throws IOException {
+        if (hdfs().getConf().getBoolean(NEVER_STALE_PREFIX + hdfs().getUri().getHost(), false)) {
+            return;
+        }
         long deadline = System.nanoTime() + LONGEST_FAILOVER.toNanos();
         while (true) {
             try {

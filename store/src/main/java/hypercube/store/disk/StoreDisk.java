@@ -17,6 +17,12 @@ import org.apache.hadoop.fs.Path;
  * to the folder, and a missing file is a {@link FileNotFoundException}.
  */
 public interface StoreDisk {
+    /**
+     * Followed by an HDFS's name, this is the Hadoop setting which says that its NameNodes give only answers that are
+     * current and durable, so that nobody need {@link #catchUp}.
+     */
+    String NEVER_STALE_PREFIX = "hypercube.hdfs.never-stale.";
+
     /** A file or folder, and when it last changed by the disk's own clock. */
     record Entry(String name, Instant modified) {}
 

@@ -2,10 +2,8 @@ package hypercube.store.disk;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import hypercube.store.version.VersionHistory;
-import hypercube.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
@@ -38,12 +36,18 @@ class HdfsDiskTest {
         }
     }
 
-    /** An executor opens a load's input without catching up. */
     @Test
-    @KnownIssue(name = "deposed-namenode-hides-a-file", failsWith = "the new file is found")
-    void soDoesTheSearchForANewFile() throws IOException {
+    void aPairThatIsNeverStaleIsReadInSafeMode() throws IOException {
         try (MiniDFSCluster hdfs = pair()) {
-            assertTrue(diskBehindADeposedNameNode(hdfs).exists("versions/2"), "the new file is found");
+            hdfs.transitionToActive(0);
+            var service = HATestUtil.getLogicalHostname(hdfs);
+            var settings = new Configuration();
+            HATestUtil.setFailoverConfigurations(hdfs, settings);
+            settings.setBoolean(StoreDisk.NEVER_STALE_PREFIX + service, true);
+            StoreDisk disk = StoreDisk.at("hdfs://" + service + "/store", settings);
+            disk.touch("versions/1");
+            NameNodeAdapter.enterSafeMode(hdfs.getNameNode(0), true);
+            assertEquals(1, new VersionHistory(disk).latest());
         }
     }
 

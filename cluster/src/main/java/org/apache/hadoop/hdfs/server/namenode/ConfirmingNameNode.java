@@ -1,0 +1,122 @@
+package org.apache.hadoop.hdfs.server.namenode;
+
+import java.io.IOException;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.qjournal.client.JournalEpochs;
+import org.apache.hadoop.hdfs.qjournal.client.LeaderTerm;
+import org.apache.hadoop.hdfs.qjournal.client.QuorumJournalManager;
+import org.apache.hadoop.hdfs.server.namenode.ha.HAContext;
+import org.apache.hadoop.ipc.Server;
+import org.apache.hadoop.ipc.StandbyException;
+import org.apache.hadoop.metrics2.annotation.Metrics;
+import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
+import org.apache.hadoop.util.Daemon;
+import org.apache.hadoop.util.ExitUtil;
+import org.apache.hadoop.util.StringUtils;
+
+/**
+ * A NameNode whose answers are never stale, and are never taken back by a failover.
+ *
+ * <p>HDFS's own learns that it is deposed only when it next writes to the journals, and answers from its memory until
+ * then. This one has the journals confirm its {@link LeaderTerm} after each call arrives, and holds the reply until what
+ * the call saw is journalled. Writes need both too, since one that finds nothing to change journals nothing.
+ *
+ * <p>The class is in HDFS's package because there is no public way to the edit log's journals.
+ */
+@Metrics(name = "NameNode", context = "dfs")
+public final class ConfirmingNameNode extends NameNode {
+    ConfirmingNameNode(Configuration settings) throws IOException {
+        super(settings);
+    }
+
+    public static void main(String[] arguments) {
+        try {
+            StringUtils.startupShutdownMessage(NameNode.class, arguments, LOG);
+            DefaultMetricsSystem.initialize("NameNode");
+            new ConfirmingNameNode(new HdfsConfiguration()).join();
+        } catch (Throwable failure) { // Its servers' threads would keep a half-started process alive.
+            ExitUtil.terminate(1, failure);
+        }
+    }
+
+    @Override
+    protected HAContext createHAContext() {
+        return new ConfirmingContext();
+    }
+
+    /** It holds all the state, since calls arrive before the NameNode's constructor has returned. */
+    private final class ConfirmingContext extends NameNodeHAContext {
+        private final ThreadLocal<Server.Call> lastConfirmed = new ThreadLocal<>();
+        private final DurableReplies replies = new DurableReplies();
+
+        /** Null unless this NameNode has taken the lead. */
+        private volatile LeaderTerm term;
+
+        @Override
+        public void startActiveServices() throws IOException {
+            super.startActiveServices();
+            try {
+                var writer = namesystem.getEditLog().getJournalSet().getJournalManagers().stream()
+                        .filter(QuorumJournalManager.class::isInstance)
+                        .map(QuorumJournalManager.class::cast)
+                        .findAny()
+                        .orElseThrow();
+                var journals = FSNamesystem.getSharedEditsDirs(getConf()).get(0);
+                term = JournalEpochs.termOf(writer, journals, getConf());
+            } catch (IOException | RuntimeException failure) {
+                doImmediateShutdown(failure);
+            }
+        }
+
+        @Override
+        public void stopActiveServices() throws IOException {
+            var ended = term;
+            term = null;
+            if (ended != null) {
+                ended.close();
+            }
+            super.stopActiveServices();
+        }
+
+        /**
+         * HDFS calls this before an operation takes the lock of the file tree, and again once it has it. After the second
+         * time, the operation sees no further change by another.
+         */
+        @Override
+        public void checkOperation(OperationCategory operation) throws StandbyException {
+            super.checkOperation(operation);
+            var call = Server.getCurCall().get();
+            if (call == null || operation != OperationCategory.READ && operation != OperationCategory.WRITE) {
+                return;
+            }
+            if (lastConfirmed.get() != call) {
+                confirmLead();
+                lastConfirmed.set(call);
+            }
+            replies.holdUntilJournalled(call, namesystem.getEditLog());
+        }
+
+        private void confirmLead() throws StandbyException {
+            var asked = termAfterTakeover();
+            if (asked != null && asked.confirm()) {
+                return;
+            }
+            var refusal = "No majority of the journals confirms that this NameNode leads";
+            if (asked != null && asked == term) {
+                // HDFS does the same when a write finds no majority. Otherwise its controller might keep it elected.
+                new Daemon(() -> ExitUtil.terminate(1, refusal)).start();
+            }
+            throw new StandbyException(refusal);
+        }
+
+        /** A NameNode counts as active while it is still taking over, which it does under the lock. */
+        private LeaderTerm termAfterTakeover() {
+            if (term == null) {
+                namesystem.readLock();
+                namesystem.readUnlock();
+            }
+            return term;
+        }
+    }
+}
