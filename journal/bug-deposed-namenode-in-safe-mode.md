@@ -15,3 +15,5 @@ Other reads do not catch up either. In one try of three, a good load was then re
 **Test.** `HdfsDiskTest`.
 
 **Cost.** While the leading NameNode of a cluster is in safe mode, a query of the latest version waits, and fails if that lasts, where it used to be answered. A query that has its version goes on.
+
+**Since then.** This [was not enough](bug-deposed-namenode-answers-reads.md). The cluster's own NameNodes now give no stale answer at all, and the wait applies only to another HDFS.

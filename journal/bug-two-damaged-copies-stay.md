@@ -6,8 +6,10 @@
 
 **Cause.** `DamagedReplicaRemover` deletes a damaged copy only while two others count as good, and HDFS has no free DataNode on which to make the second.
 
-**Fix.** None: this is the known issue `two-damaged-copies-stay`. Deleting one of the two damaged copies was considered, but not tried, because it can lose data. The last copy counts as good only because nobody has reported it. If it has a flipped bit too, and the damaged copy that is kept is truncated, the deleted one held the only intact form of those bytes. A safe fix must first read the last good copy in full, which the plugin cannot do under the NameNode's lock.
+**Fix.** Simply deleting one of the two damaged copies can lose data, so the bug stayed open at first. The last copy counts as good only because nobody has reported it. If it has a flipped bit too, and the damaged copy that is kept is truncated, the deleted one held the only intact form of those bytes.
 
-**Test.** `DamagedReplicaRemoverTest`, marked as expected to fail.
+The plugin now plans a removal under the NameNode's lock, gives the lock up, and has `ReplicaVerifier` read the last good copy in full. It then takes the lock again, and deletes one damaged copy if the plan is unchanged. HDFS makes a second good copy there, and the old rule deals with the other damaged one. A last copy that fails its checksums is reported, and all three stay. The verifier talks to the one DataNode, because a file's reader would go on with another copy and call the block sound.
 
-**Cost.** The test takes about 12 s.
+**Test.** `DamagedReplicaRemoverTest`: two damaged copies end as three good ones, and of three damaged copies none is deleted.
+
+**Cost.** The NameNode reads each such block once, one at a time. If the verified copy's disk is lost in the second or two before it is copied, one damaged copy is left where there were two.

@@ -1,0 +1,27 @@
+# The journals confirm the NameNode's lead for every call
+
+## The problem
+
+[A deposed NameNode answered reads](bug-deposed-namenode-answers-reads.md). A client may change NameNode between any two calls, so no check by the client can close the hole. We cannot fence by power or by `ssh`, since the machine to be fenced is the one that cannot be reached.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| More calls of `catchUp` | Each proves one call only |
+| A client that remembers the highest transaction it has seen | A new process, or one that heard of a file from another, has seen none |
+| A lease from the journals, which the successor waits out | Reads are free. But each failover takes a lease longer, a suspended virtual machine's clock may not count the pause, and during a rolling upgrade an old successor would not wait |
+| Ask a majority of the journals for their epochs after each call arrives | One round trip a call. No clock, no wait in a failover, and no change to the journals or the successor |
+
+A successor changes nothing before a majority has promised it a higher epoch. Two majorities share a journal. So if a majority that was asked after the call arrived has promised none, the NameNode's memory has everything that was acknowledged before the call. A pause after the check only makes the call longer: its answer was true at a moment within it. A journal that returns with an old disk has forgotten its promise, but starts only once [a majority of the others has the leader's epoch](returning-machines.md).
+
+## Details that mattered
+
+- **Own threads for the questions.** HDFS's channels to the journals run one call at a time, so questions to a dead journal would pile up in front of its edits. Each journal has one question under way, and later callers share the next.
+- **It must exit.** A NameNode that only refused would never write again, and so never die, while its controller might keep it elected. It exits on the same terms as for a write.
+- **Seen is not saved.** A reader could see another's change before it was journalled. The store followed such a read with a write, but after a failover that write is retried on the successor and proves nothing. `DurableReplies` now holds the reply, without holding a handler or the lock.
+- **Safe mode.** The question writes nothing, so a leader in safe mode can be read again. `catchUp` does nothing on our HDFS, which also saves each query a journalled write. It stays for other HDFSs and for local disks.
+- **Upgrades.** Nothing on disk or on the wire changes. A new gateway trusts an old NameNode, so the NameNodes' machines are restarted first.
+- A subclass of `NameNode` needs its own `@Metrics`, or it dies with a `NullPointerException` as it starts.
