@@ -91,7 +91,9 @@ final class DemoCommand extends ClientCommand {
                     .map(table -> new LoadSourceArgument(
                             prefix + table, data.resolve(table).toString()))
                     .toList();
-            return new LoadRequest(sources, false, KEY_PREFIX + UUID.randomUUID()).run(gateways, watcher);
+            return new LoadRequest(sources, false, KEY_PREFIX + UUID.randomUUID())
+                    .run(gateways, watcher)
+                    .version();
         } finally {
             FileUtils.deleteQuietly(data.toFile());
         }

@@ -1,6 +1,7 @@
 package hypercube.cli;
 
 import hypercube.cli.client.FailoverSession;
+import hypercube.cli.client.LoadReceipt;
 import hypercube.cli.client.LoadRequest;
 import hypercube.cli.client.LoadSourceArgument;
 import hypercube.cli.client.ProgressWatcher;
@@ -29,12 +30,16 @@ final class LoadCommand extends ClientCommand {
             description = "Repeating a load with the same key returns the first one's version.")
     String key = UUID.randomUUID().toString();
 
+    @CommandLine.Mixin
+    CsvArguments csv = new CsvArguments();
+
     @Override
     void run(Console console, FailoverSession gateways, ProgressWatcher watcher) {
-        long version = new LoadRequest(
-                        sources.stream().map(LoadSourceArgument::parse).toList(), append, key)
+        LoadReceipt saved = new LoadRequest(
+                        sources.stream().map(LoadSourceArgument::parse).toList(), append, key, csv.options())
                 .run(gateways, watcher);
         console.receipt(
-                Map.of("status", "complete", "version", version, "key", key), "Saved as version " + version + ".");
+                Map.of("status", "complete", "version", saved.version(), "key", key, "tables", saved.tables()),
+                saved.text());
     }
 }

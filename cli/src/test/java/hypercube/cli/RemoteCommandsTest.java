@@ -57,6 +57,15 @@ class RemoteCommandsTest {
     }
 
     @Test
+    void csvOptionsReachTheGateway() throws Exception {
+        String source = "days=" + write("days.csv", "id;day\n1;01/02/2026\n");
+        assertEquals(2, run("load", source));
+        assertEquals(0, run("load", source, "--date-format", "d/M/yyyy"));
+        assertEquals(0, run("query", "SELECT id FROM days WHERE month(day) = 2", "--out", folder.resolve("out")));
+        assertEquals(1, read("out/_report.json").get("result_rows").asLong());
+    }
+
+    @Test
     void onlyItsOwnGatewayCanSayThatALoadFailed() throws Exception {
         String unreadable = "bad=" + write("bad.parquet", "This is no Parquet file.");
         assertEquals(2, run("load", unreadable));

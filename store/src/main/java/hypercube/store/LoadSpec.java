@@ -2,6 +2,7 @@ package hypercube.store;
 
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import hypercube.store.input.CsvOptions;
 import hypercube.store.input.FileListing;
 import java.util.List;
 import java.util.Locale;
@@ -13,8 +14,9 @@ import org.apache.hadoop.conf.Configuration;
  *
  * @param key if an earlier load had the same, its version is returned and nothing is loaded
  * @param sources a table may be named several times, and then gets the rows of all its paths
+ * @param csv holds for all CSV files of the load
  */
-public record LoadSpec(Mode mode, Optional<String> key, List<Source> sources) {
+public record LoadSpec(Mode mode, Optional<String> key, List<Source> sources, CsvOptions csv) {
     public enum Mode {
         REPLACE,
         /** Adds to a table with the same columns, or starts one. */
@@ -58,6 +60,10 @@ public record LoadSpec(Mode mode, Optional<String> key, List<Source> sources) {
         }
         key.ifPresent(LoadSpec::requireValidKey);
         sources = List.copyOf(sources);
+    }
+
+    public LoadSpec(Mode mode, Optional<String> key, List<Source> sources) {
+        this(mode, key, sources, CsvOptions.NONE);
     }
 
     /** Bytes that do not decode all become U+FFFD, so different keys with such bytes would be taken for one. */

@@ -24,12 +24,14 @@ import hypercube.store.version.VersionPins;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.SparkSession;
 
@@ -53,7 +55,7 @@ record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins
     /** A table's next snapshot depends on nothing else in the version before, so it can survive a lost race. */
     private record Change(String table, Optional<Snapshot> appendedTo) {}
 
-    LoadVersion load(SparkSession caller, LoadSpec load) throws IOException {
+    LoadVersion load(SparkSession caller, LoadSpec load, Consumer<LoadedTable> report) throws IOException {
         Optional<LoadVersion> repeated = repeated(load);
         if (repeated.isPresent()) {
             return repeated.get();
@@ -71,7 +73,14 @@ record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins
                             DataFileWriter.write(rows.rows(), rows.bytes(), disk, transaction.folder()));
                 }
                 inputs.forEach((table, input) -> input.verify(written.get(table).rows()));
-                return publish(load, written, transaction);
+                List<LoadedTable> tables = new ArrayList<>();
+                inputs.forEach((table, input) -> tables.add(new LoadedTable(
+                        table, written.get(table).rows(), written.get(table).schema(), input.notes())));
+                LoadVersion version = publish(load, written, transaction);
+                if (version.load().equals(transaction.id())) {
+                    tables.forEach(report);
+                }
+                return version;
             }
         } catch (Exception failure) { // Spark throws checked exceptions undeclared.
             Optional<CodedException> coded = CodedException.in(failure).or(() -> ReadErrorClassifier.in(failure));
@@ -92,7 +101,14 @@ record Loader(StoreDisk disk, VersionHistory history, Leases leases, VersionPins
                 Optional<Snapshot> old = appendedTo(load, table, latest);
                 Optional<InputSchema> columns =
                         old.isPresent() ? Optional.of(columnsOf(table, old.get())) : Optional.empty();
-                inputs.put(table, LoadInput.read(spark, listings.get(table), columns));
+                inputs.put(table, LoadInput.read(spark, listings.get(table), columns, load.csv()));
+            }
+        }
+        for (String column : load.csv().types().fieldNames()) {
+            if (inputs.values().stream().noneMatch(input -> input.hasCsvColumn(column))) {
+                throw new CodedException(
+                        ErrorCode.BAD_OPTION,
+                        "A type is given for the column %s, which no CSV file of the load has.".formatted(column));
             }
         }
         return inputs;

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.commons.io.function.IOSupplier;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
@@ -70,12 +71,17 @@ public final class Store {
      * OUTCOME_UNKNOWN.
      */
     public LoadVersion load(SparkSession spark, LoadSpec load) {
+        return load(spark, load, table -> {});
+    }
+
+    /** @param report is told of each table once the version is saved, unless an earlier load with the same key saved it */
+    public LoadVersion load(SparkSession spark, LoadSpec load, Consumer<LoadedTable> report) {
         return onDisk(() -> {
             migrateIfNeeded();
             if (LoadTransaction.fenceDead(disk, leases)) {
                 collectIfPossible();
             }
-            return new Loader(disk, history, leases, pins, snapshots).load(spark, load);
+            return new Loader(disk, history, leases, pins, snapshots).load(spark, load, report);
         });
     }
 

@@ -77,7 +77,7 @@ class BadInputTest {
         assertRefused(
                 MALFORMED_CSV, "line 2: it is not UTF-8", write("l.csv", "id,amount\né,1".getBytes("ISO-8859-1")));
         assertRefused(CORRUPT_FILE, "z.csv.gz", write("z.csv.gz", "id,amount\n".getBytes()));
-        assertRefused(UNSUPPORTED_INPUT, "two columns named ID", it.csv("id,ID\n1,2\n"));
+        assertRefused(SCHEMA_MISMATCH, "extra column ID_2", it.csv("id,ID,amount\n1,2,1\n"));
     }
 
     @Test
@@ -95,10 +95,10 @@ class BadInputTest {
     }
 
     @Test
-    void anEmptyStringIsNoNumber() {
-        assertRefused(MALFORMED_CSV, "line 2: the column id is BIGINT", it.csv("id,amount\n\"\",1\n"));
-        it.replace("t=" + it.csv("a,b\n1,1\n\"\",\n"));
-        assertEquals(List.of("[,null]", "[1,1]"), it.rows("FROM t"));
+    void anEmptyStringIsNullAmongNumbersAndItselfAmongText() {
+        it.replace("t=" + it.csv("a,b\n1,x\n\"\",\"\"\n"));
+        it.append("t=" + it.csv("a,b\n\"\",\n"));
+        assertEquals(List.of("[1,x]", "[null,]", "[null,null]"), it.rows("FROM t"));
     }
 
     @Test

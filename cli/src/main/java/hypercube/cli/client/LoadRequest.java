@@ -9,6 +9,7 @@ import hypercube.cli.client.LoadSourceArgument.Located;
 import hypercube.gateway.CodedFailure;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import hypercube.store.input.CsvOptions;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,19 +19,23 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
 
 /** A request for one new version. It always has a key, so it is safe to repeat at another gateway. */
-public record LoadRequest(List<LoadSourceArgument> sources, boolean append, String key) {
+public record LoadRequest(List<LoadSourceArgument> sources, boolean append, String key, CsvOptions csv) {
+    public LoadRequest(List<LoadSourceArgument> sources, boolean append, String key) {
+        this(sources, append, key, CsvOptions.NONE);
+    }
+
     /**
      * Returns the version once it is saved. An attempt that has been sent is in doubt until a gateway gives the version, or
      * the attempt's own gateway answers that nothing was published. Doubt that remains is thrown as OUTCOME_UNKNOWN.
      */
-    public long run(FailoverSession gateways, ProgressWatcher watcher) {
+    public LoadReceipt run(FailoverSession gateways, ProgressWatcher watcher) {
         // A repeat does not look at its files, which may be gone by now.
         if (sources.stream().anyMatch(source -> source.needsUpload(gateways))) {
             Long earlier = gateways.withFailover(gateway -> gateway.call("loaded", Map.of("key", key)))
                     .get(0)
                     .getAs("version");
             if (earlier != null) {
-                return earlier;
+                return new LoadReceipt(earlier, List.of());
             }
         }
         var located = sources.stream().map(source -> source.locate(gateways)).toList();
@@ -66,7 +71,7 @@ public record LoadRequest(List<LoadSourceArgument> sources, boolean append, Stri
         }
     }
 
-    private long send(List<Located> located, GatewaySession gateway, String id) {
+    private LoadReceipt send(List<Located> located, GatewaySession gateway, String id) {
         var parameters = new HashMap<String, Object>(Map.of("append", append, "key", key, "id", id));
         UnaryOperator<String> parameter = value -> {
             var name = "value" + parameters.size();
@@ -87,8 +92,12 @@ public record LoadRequest(List<LoadSourceArgument> sources, boolean append, Stri
                         .map(size -> "%s, array(%sL, %sL)"
                                 .formatted(parameter.apply(place.url()), size.files(), size.bytes())))
                 .collect(joining(", "));
-        var call = "CALL load(tables => map(%s), append => :append, key => :key, id => :id, sizes => map(%s))"
-                .formatted(tables, sizes);
-        return gateway.execute(call, parameters).get(0).getAs("version");
+        String options = csv.given().entrySet().stream()
+                .map(option -> parameter.apply(option.getKey()) + ", " + parameter.apply(option.getValue()))
+                .collect(joining(", "));
+        var call =
+                "CALL load(tables => map(%s), append => :append, key => :key, id => :id, sizes => map(%s), csv => map(%s))"
+                        .formatted(tables, sizes, options);
+        return LoadReceipt.of(gateway.execute(call, parameters).get(0));
     }
 }

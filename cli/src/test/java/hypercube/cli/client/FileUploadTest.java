@@ -107,7 +107,8 @@ class FileUploadTest {
     /** The path is also the load's key. */
     private static long load(String table, String path) {
         return new LoadRequest(List.of(new LoadSourceArgument(table, path)), false, path)
-                .run(gateways, new ProgressWatcher(PROGRESS));
+                .run(gateways, new ProgressWatcher(PROGRESS))
+                .version();
     }
 
     private static List<String> rows(String table) {

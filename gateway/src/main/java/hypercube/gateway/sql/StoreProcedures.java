@@ -22,6 +22,7 @@ import hypercube.store.catalog.VersionCatalog;
 import hypercube.store.catalog.VersionScope;
 import hypercube.store.error.CodedException;
 import hypercube.store.error.ErrorCode;
+import hypercube.store.input.CsvOptions;
 import hypercube.store.input.FileListing;
 import hypercube.store.version.LoadVersion;
 import java.time.Duration;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.spark.sql.Row;
 import org.apache.spark.sql.RowFactory;
 import org.apache.spark.sql.catalyst.util.ArrayData;
 import org.apache.spark.sql.catalyst.util.MapData;
@@ -42,6 +44,8 @@ import org.slf4j.LoggerFactory;
 /** The procedures that make, list, pin and expire load versions. */
 final class StoreProcedures {
     private static final int MAX_PIN_HOURS = 7 * 24;
+    private static final String LOAD_COLUMNS =
+            "version BIGINT, tables ARRAY<STRUCT<name: STRING, rows: BIGINT, columns: STRING, notes: ARRAY<STRING>>>";
 
     static final List<Procedure> ALL = List.of(
             new Procedure(
@@ -53,7 +57,8 @@ final class StoreProcedures {
                             optional("append", BooleanType),
                             optional("key", StringType),
                             optional("id", StringType),
-                            optional("sizes", createMapType(StringType, createArrayType(LongType)))),
+                            optional("sizes", createMapType(StringType, createArrayType(LongType))),
+                            optional("csv", createMapType(StringType, StringType))),
                     StoreProcedures::load),
             new Procedure(
                     "loaded",
@@ -111,7 +116,8 @@ final class StoreProcedures {
         var load = new LoadSpec(
                 call.flag("append") ? LoadSpec.Mode.APPEND : LoadSpec.Mode.REPLACE,
                 call.find("key", String.class),
-                sources(call));
+                sources(call),
+                csvOptions(call));
         String text = load.sources().stream()
                 .map(source -> source.table() + "=" + source.path())
                 .collect(Collectors.joining(" ", load.mode() + " ", ""));
@@ -119,8 +125,15 @@ final class StoreProcedures {
         try {
             return call.tracked(text, run -> {
                 run.admit();
-                long version = store(call).load(call.session(), load).number();
-                saved.set(ProcedureResult.row("version BIGINT", version));
+                List<Row> tables = new ArrayList<>();
+                long version = store(call)
+                        .load(
+                                call.session(),
+                                load,
+                                table -> tables.add(
+                                        RowFactory.create(table.name(), table.rows(), table.columns(), table.notes())))
+                        .number();
+                saved.set(ProcedureResult.row(LOAD_COLUMNS, version, tables));
                 run.query().note("version", version);
                 VersionScope.unsettle(call.session().sparkContext());
                 return saved.get();
@@ -133,6 +146,20 @@ final class StoreProcedures {
             LoggerFactory.getLogger(StoreProcedures.class).warn("Cannot tidy up after a saved load", failed);
             return saved.get();
         }
+    }
+
+    private static CsvOptions csvOptions(ProcedureCall call) {
+        Map<String, String> options = new HashMap<>();
+        call.find("csv", MapData.class).ifPresent(given -> {
+            for (int i = 0; i < given.numElements(); i++) {
+                String name = given.keyArray().getUTF8String(i).toString();
+                if (given.valueArray().isNullAt(i)) {
+                    throw call.bad("csv", "needs a value for " + name);
+                }
+                options.put(name, given.valueArray().getUTF8String(i).toString());
+            }
+        });
+        return new CsvOptions(options);
     }
 
     private static ProcedureResult loaded(ProcedureCall call) {

@@ -2,8 +2,6 @@ package hypercube.store.input;
 
 import java.io.Serializable;
 import java.util.EnumSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 
@@ -13,9 +11,6 @@ import org.apache.spark.sql.types.DataTypes;
  */
 final class CsvTypeInference implements Serializable {
     private static final long serialVersionUID = 1;
-    private static final Pattern PLAIN_NUMBER = Pattern.compile("-?(0|[1-9][0-9]*)(?:\\.([0-9]+))?");
-    private static final Pattern OTHER_NUMBER =
-            Pattern.compile("-?(?:0|[1-9][0-9]*)(?:\\.[0-9]+[eE][-+]?|[eE][-+])[0-9]{1,3}|(?i:nan|-?inf(inity)?)");
     private static final int LONG_DIGITS = 18;
     private static final int MOST_DIGITS = 38;
 
@@ -42,25 +37,25 @@ final class CsvTypeInference implements Serializable {
     private int mostPlaces;
 
     void add(String text) {
-        if (text == null || (candidates.isEmpty() && !plain)) {
+        if (text == null || isText()) {
             return;
         }
         seen = true;
-        Matcher number = PLAIN_NUMBER.matcher(text);
-        if (number.matches()) {
-            int places = number.end(2) - number.start(2);
-            wholeDigits = Math.max(wholeDigits, number.end(1) - number.start(1));
+        int places = CsvValue.plainPlaces(text);
+        if (places >= 0) {
+            int signAndPoint = (text.startsWith("-") ? 1 : 0) + (places > 0 ? 1 : 0);
+            wholeDigits = Math.max(wholeDigits, text.length() - places - signAndPoint);
             leastPlaces = Math.min(leastPlaces, places);
             mostPlaces = Math.max(mostPlaces, places);
         } else {
             plain = false;
-            candidates.remove(Candidate.BIGINT);
-            if (candidates.contains(Candidate.DOUBLE)
-                    && !OTHER_NUMBER.matcher(text).matches()) {
-                candidates.remove(Candidate.DOUBLE);
-            }
         }
         candidates.removeIf(candidate -> CsvValue.parse(text, candidate.type) == CsvValue.MISFIT);
+    }
+
+    /** Whether only text can hold the values so far, unless they are all plain numbers. */
+    boolean isText() {
+        return candidates.isEmpty() && !plain;
     }
 
     CsvTypeInference merge(CsvTypeInference other) {

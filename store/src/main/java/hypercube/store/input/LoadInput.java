@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
@@ -13,27 +14,38 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.types.DataType;
+import org.apache.spark.util.CollectionAccumulator;
 
 /** The rows that a load gives one table, checked as far as they can be before anything is written. */
 public final class LoadInput {
+    private static final int MOST_NOTES = 20;
+
     private final Dataset<Row> rows;
+    private final CollectionAccumulator<String> notes;
     private final List<FileListing> listings;
 
     /** One for each listing; none if the files are CSV. */
     private final List<ParquetInput> parquet;
 
-    private LoadInput(Dataset<Row> rows, List<FileListing> listings, List<ParquetInput> parquet) {
+    private LoadInput(
+            Dataset<Row> rows,
+            List<FileListing> listings,
+            List<ParquetInput> parquet,
+            CollectionAccumulator<String> notes) {
+        this.notes = notes;
         this.rows = rows;
         this.listings = listings;
         this.parquet = parquet;
     }
 
     /** @param table the columns that the files must have, for an append */
-    public static LoadInput read(SparkSession spark, List<FileListing> listings, Optional<InputSchema> table) {
+    public static LoadInput read(
+            SparkSession spark, List<FileListing> listings, Optional<InputSchema> table, CsvOptions csv) {
+        CollectionAccumulator<String> notes = spark.sparkContext().collectionAccumulator();
         Configuration hadoop = spark.sessionState().newHadoopConf();
         List<ParquetInput> parquet = areCsv(listings) ? List.of() : readParquet(spark, listings, table, hadoop);
         List<Dataset<Row>> parts = parquet.isEmpty()
-                ? List.of(CsvInput.read(spark, listings, table, hadoop))
+                ? List.of(new CsvInput(spark, table, csv, hadoop, notes).read(listings))
                 : parquet.stream().map(ParquetInput::rows).toList();
 
         InputSchema columns = table.orElseGet(() -> columnsOf(listings.get(0), parts.get(0)));
@@ -41,11 +53,26 @@ public final class LoadInput {
             columns.requireIn(columnsOf(listings.get(part), parts.get(part)));
         }
         return new LoadInput(
-                parts.stream().map(columns::arrange).reduce(Dataset::union).orElseThrow(), listings, parquet);
+                parts.stream().map(columns::arrange).reduce(Dataset::union).orElseThrow(), listings, parquet, notes);
     }
 
     public Dataset<Row> rows() {
         return rows;
+    }
+
+    public boolean hasCsvColumn(String name) {
+        return parquet.isEmpty() && columnsOf(listings.get(0), rows).has(name);
+    }
+
+    /** What the user should know about how the files were read. It is complete once the rows are written. */
+    public List<String> notes() {
+        List<String> all = notes.value().stream().distinct().sorted().toList();
+        return all.size() <= MOST_NOTES
+                ? all
+                : Stream.concat(
+                                all.stream().limit(MOST_NOTES),
+                                Stream.of("And %,d more notes.".formatted(all.size() - MOST_NOTES)))
+                        .toList();
     }
 
     public long bytes() {
