@@ -1,6 +1,6 @@
 # The journal
 
-Why things are as they are. The bugs that are still open are the README's [known issues](../README.md#known-issues).
+Why things are as they are. The bugs that are still open are the [known issues](../docs/known-issues.md).
 
 ## Bugs
 
@@ -11,6 +11,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A column that is named like another's field failed its load without a reason](bug-ambiguous-column-is-plain-failure.md)
 - [Two queries of one analyst could hold both layouts, so that the night ran unreduced](bug-analyst-holds-both-layouts.md)
 - [An analyst's long tasks could keep a night from running at all](bug-analyst-starves-night.md)
+- [An append stored the account 0042 as 42](bug-append-drops-leading-zeros.md)
 - [The audit log missed parts of what was run, and queries that crashed a gateway during analysis](bug-audit-log-omissions.md)
 - [A backup that Hadoop's tools had made could not be opened](bug-backup-by-hadoops-tools.md)
 - [Two equal queries with `BETWEEN` both ran in a night](bug-between-has-no-equal.md)
@@ -40,9 +41,12 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A constant that came through an equality escaped the bounds](bug-constant-through-an-equality.md)
 - [Two kinds of constant escaped the bounds, and crashed a gateway](bug-constants-escape-the-bounds.md)
 - [A node did not notice that the cluster file had changed the coordinators](bug-coordinators-change-unnoticed.md)
+- [A correlated LIMIT lost its correlation or its order, depending on how its condition was spelled](bug-correlated-limit-judged-before-simplifying.md)
 - [One flipped bit in a layout's file changed the answer](bug-corrupt-layout-file.md)
 - [The counts for a bound could outlast the query by hours](bug-counting-never-ends.md)
 - [The counts for an estimate made long texts for rows that a join drops](bug-counting-repeats-text.md)
+- [A table in `spark_catalog` was confirmed, and gone at the next command](bug-created-table-vanishes.md)
+- [Ordinary CSV files were misread in silence](bug-csv-misread-in-silence.md)
 - [A gateway that was cut off from the cluster kept its clients waiting, and said that it was ready](bug-cut-off-gateway.md)
 - [A damaged bzip2 file was loaded in part](bug-damaged-bz2-loads-in-part.md)
 - [A disk that damaged a cell's files gave the code `FAILED`](bug-damaged-cell-is-plain-failure.md)
@@ -52,7 +56,9 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Damage to Spark's own scratch files gave wrong answers](bug-damaged-scratch-files.md)
 - [A damaged index of a shuffle lost rows, and a short spill stopped a query for good](bug-damaged-shuffle-index.md)
 - [A field's name, a field's comment or a variant could become an operator's SQL](bug-data-became-sql.md)
+- [A filter on a date skipped rows in some machines' time zones](bug-date-filter-depends-on-zone.md)
 - [A filter on a date from 5 to 14 October 1582 skipped its rows](bug-date-filter-in-october-1582.md)
+- [A deposed NameNode answered reads, and `expire` deleted an acknowledged load](bug-deposed-namenode-answers-reads.md)
 - [A deposed NameNode in safe mode told a stale latest version](bug-deposed-namenode-in-safe-mode.md)
 - [A DISTINCT over more than 2^63 tuples failed with an overflow](bug-distinct-over-too-many-tuples.md)
 - [An early block, or a join under an RDD's `coalesce`, could exhaust its retry budget](bug-early-block-exhausted.md)
@@ -87,6 +93,8 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A load of `{a,_b}.csv` left `_b.csv` out](bug-hidden-name-in-braces.md)
 - [A load of `[_a]*` or `{a,\_b}` left `_b` out](bug-hidden-name-in-brackets.md)
 - [A few unfinished requests silenced a supervisor, and so made its machine look lost](bug-idle-connections-silence-a-supervisor.md)
+- [IN (subquery) was false where it should be NULL](bug-in-subquery-loses-null.md)
+- [One flipped bit in an input's footer loaded the wrong number of rows](bug-input-footer-miscounts-rows.md)
 - [A join listed no input files](bug-join-lists-no-input-files.md)
 - [A program could not read a join's RDD twice](bug-join-read-twice.md)
 - [A large join waited for ever for its own query's EXISTS or LIMIT](bug-join-waits-for-own-limit.md)
@@ -104,6 +112,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A status request of more than 4 KiB got no answer](bug-long-status-request-dropped.md)
 - [Two ways in which an input raised an error on a row that an earlier join drops](bug-lookup-raises-on-a-dropped-row.md)
 - [One executor took more rows than the retry budget could replace](bug-loss-after-a-long-wait.md)
+- [A store that was copied without its dot files answered wrongly after damage](bug-lost-checksum-files.md)
 - [The loss of every copy of stored rows had no error code](bug-lost-copies-have-no-code.md)
 - [A lost data file gave FAILED and not CORRUPT_STORE](bug-lost-data-file-has-no-code.md)
 - [A change of master during a release stranded executors, and queries hung](bug-lost-release-strands-executors.md)
@@ -149,6 +158,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Stored rows waited for a peer that had gone](bug-peer-that-has-gone.md)
 - [After a restore, an old pin made `expire` fail](bug-pin-outlives-a-restore.md)
 - [A query on standard input was altered if it was not UTF-8](bug-piped-query-is-altered.md)
+- [PIVOT ignored collations, and counted an empty cell as NULL](bug-pivot-cells.md)
 - [The audit log gave a plain query's error in the data as FAILED](bug-plain-error-audited-as-failed.md)
 - [One analyst could keep many of a gateway's threads planning](bug-planning-takes-no-turn.md)
 - [Five or more positional parameters got each other's values](bug-positional-parameters-mixed-up.md)
@@ -179,8 +189,10 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A resumed night published one result inside another](bug-results-nest.md)
 - [A resumed night kept the results of another store, time zone or setting](bug-resumed-night-keeps-foreign-results.md)
 - [A revoked user's sessions counted against a new user of that name](bug-revoked-sessions-count-against-namesake.md)
+- [A ring's window was an hour off when the clocks changed](bug-ring-window-at-clock-change.md)
 - [An analyst could run shell commands on the executors through an argument of `rings`](bug-rings-window-runs-commands.md)
 - [A ROLLUP over a join failed if its input had one column twice](bug-rollup-over-a-repeated-column.md)
+- [A ROLLUP over no rows had no total, and a total was sorted by the wrong value](bug-rollup-totals.md)
 - [An analyst's limit on rows held only for the cube](bug-row-limit-bypassed.md)
 - [A stock client's query moved rows before it had an estimate](bug-rows-move-while-connect-plans.md)
 - [A sample of a join, or any other choice over one, differed between its readers](bug-sample-of-a-join-read-twice.md)
@@ -204,8 +216,11 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A slow PySpark client lost its query, and a killed one kept it](bug-slow-client-loses-its-query.md)
 - [Small replacements over local rows were refused as too large](bug-small-replacements-refused.md)
 - [A sort after the last join was in no estimate](bug-sort-outside-estimate.md)
+- [Sound Parquet files from DuckDB and pyarrow were refused](bug-sound-parquet-refused.md)
+- [Four of Spark's optimisations, and three bugs of Spark 4.1.3, gave wrong answers](bug-sparks-unsafe-optimisations.md)
 - [A stage computed every group for a reader that wanted one](bug-stage-ignores-its-readers-filter.md)
 - [The input that was said to stay was gathered into one task](bug-staying-input-moves.md)
+- [A cancelled task's stop arrived late, and could cost its executor](bug-stop-arrives-late.md)
 - [A store or a cluster's folder with `..` after a link lay elsewhere](bug-store-after-a-link.md)
 - [Nested `LATERAL` subqueries with a `LIMIT` failed to plan](bug-stored-copy-has-a-column-twice.md)
 - [A part that was stored once raised errors on rows that its readers dropped](bug-stored-rows-raise-unwanted-error.md)
@@ -227,6 +242,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The loss of the mapper of several large splits exhausted the retry budget](bug-unequal-mappers-exhausted.md)
 - [After a failover, a shell's unpin() left the version held](bug-unpin-after-a-failover.md)
 - [A hub that the sample missed exhausted the heap](bug-unsampled-hub.md)
+- [A query with an unset variable was published as having no hits](bug-unset-variable-finds-nothing.md)
 - [An upgraded node restarted on the old build](bug-upgrade-keeps-old-build.md)
 - [During a rolling upgrade a gateway ran with executors of another build](bug-upgrade-mixes-builds.md)
 - [A load that uploads chose other files than one that reads in place](bug-upload-chooses-other-files.md)
@@ -255,6 +271,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The check of the third fixes after the audit](check-of-the-third-fixes.md)
 - [Keys that collide](colliding-keys.md)
 - [Computed inputs as temporary tables](computed-tables.md)
+- [The journals confirm the NameNode's lead for every call](confirming-the-lead.md)
 - [Other people's tests](conformance.md)
 - [What a night's query costs apart from its join](cost-of-a-query.md)
 - [What the fixes cost the nights](cost-of-the-fixes.md)

@@ -32,7 +32,7 @@ final class KnownIssueExtension implements InvocationInterceptor {
                             .formatted(issue.name(), issue.failsWith(), failure),
                     failure);
         }
-        throw new AssertionError("The test of the known issue %s passes. Remove its mark, and its entry in the README."
+        throw new AssertionError("The test of the known issue %s passes. Remove its mark, and its entry in the docs."
                 .formatted(issue.name()));
     }
 
