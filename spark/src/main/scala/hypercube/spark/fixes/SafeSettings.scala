@@ -1,7 +1,12 @@
 package hypercube.spark.fixes
 
 import org.apache.spark.SparkConf
-import org.apache.spark.sql.catalyst.optimizer.{OptimizeJoinCondition, PushProjectionThroughLimitAndOffset}
+import org.apache.spark.sql.catalyst.optimizer.{
+  EliminateLimits,
+  OptimizeJoinCondition,
+  OptimizeOneRowPlan,
+  PushProjectionThroughLimitAndOffset
+}
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.internal.SQLConf
@@ -18,7 +23,13 @@ object SafeSettings {
     PushProjectionThroughLimitAndOffset
   )
 
+  // On, they drop a LIMIT, sort or DISTINCT above a stage that turns out small, which saves little. But they take the
+  // estimate of a stage that has yet to run for an upper bound. See journal/bug-fixed-in-later-sparks.md.
+  private val ExcludedAdaptiveRules: Seq[Rule[LogicalPlan]] = Seq(EliminateLimits, OptimizeOneRowPlan)
+
   private val Defaults: Map[String, String] = Map(
+    // On, from_json parses only the fields that are read, and so overlooks that a record is corrupt.
+    "spark.sql.optimizer.enableJsonExpressionOptimization" -> "false",
     // On, it saves an anti join where both sides read one table, but matches their columns by name.
     "spark.sql.optimizer.replaceExceptWithFilter" -> "false",
     // On, it thins scans of over 10 GB below Spark's own joins, but hashes a collated key by its bytes.
@@ -45,10 +56,13 @@ object SafeSettings {
 
   /** A setting that the user has made stays, and so do the rules that the user excludes. */
   private def missingFrom(valueOf: String => Option[String]): Map[String, String] = {
-    val exclusions = SQLConf.OPTIMIZER_EXCLUDED_RULES.key
-    val excluded = valueOf(exclusions).toSeq.flatMap(_.split(',')).map(_.trim)
-    val more = ExcludedRules.map(_.ruleName).diff(excluded)
+    def excluding(rules: Seq[Rule[LogicalPlan]], setting: String): Option[(String, String)] = {
+      val excluded = valueOf(setting).toSeq.flatMap(_.split(',')).map(_.trim)
+      val more = rules.map(_.ruleName).diff(excluded)
+      Option.when(more.nonEmpty)(setting -> (excluded ++ more).mkString(","))
+    }
     Defaults.filter { case (name, _) => valueOf(name).isEmpty } ++
-      Option.when(more.nonEmpty)(exclusions -> (excluded ++ more).mkString(","))
+      excluding(ExcludedRules, SQLConf.OPTIMIZER_EXCLUDED_RULES.key) ++
+      excluding(ExcludedAdaptiveRules, SQLConf.ADAPTIVE_OPTIMIZER_EXCLUDED_RULES.key)
   }
 }

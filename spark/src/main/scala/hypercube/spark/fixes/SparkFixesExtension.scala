@@ -5,7 +5,8 @@ import hypercube.spark.recognise.PlanOptimizerBarriers
 import hypercube.spark.rules.{ChecksumUnrepeatableShuffles, KeepOrderUnderLimit, PhysicalPlans, SortBeforeRandomValues}
 import org.apache.spark.sql.SparkSessionExtensions
 import org.apache.spark.sql.catalyst.plans.logical.{LogicalPlan, RowLevelWrite}
-import org.apache.spark.sql.execution.SparkPlan
+import org.apache.spark.sql.catalyst.rules.Rule
+import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 import org.apache.spark.sql.hypercube.PlanInternals
 import org.apache.spark.sql.internal.SQLConf
 
@@ -30,7 +31,6 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectOptimizerRule(_ => NullSafeJoinKeys)
     extensions.injectPreCBORule(_ => LiftInAboveAggregate)
     extensions.injectPreCBORule(_ => KeepNullOfInSubquery)
-    extensions.injectPreCBORule(_ => HideRowCountOfOffset)
     extensions.injectPreCBORule(_ => KeepListingsApart)
     extensions.injectPlannerStrategy(_ => PlanOptimizerBarriers)
     val everywhere = (_: SparkPlan) => HypercubeSettings.areFixesEnabled(SQLConf.get)
@@ -39,6 +39,23 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
       new SortBeforeRandomValues(everywhere),
       new ChecksumUnrepeatableShuffles(everywhere))
       .foreach(PhysicalPlans.injectExchangeRule(extensions))
+    addFixesOfLaterReleases(extensions)
+  }
+
+  /** Spark 4.3 needs none of these. See journal/bug-fixed-in-later-sparks.md. */
+  private def addFixesOfLaterReleases(extensions: SparkSessionExtensions): Unit = {
+    extensions.injectHintResolutionRule(_ => MatchNaturalJoinColumns.Defer)
+    extensions.injectResolutionRule(_ => MatchNaturalJoinColumns)
+    NullableAccumulator.functions.foreach(extensions.injectFunction)
+    Seq(HideCollatedEqualities, KeepCapturedVariablesApart, MendAggregates, MendScalarFunctions)
+      .foreach(rule => extensions.injectPlanNormalizationRule(_ => rule))
+    extensions.injectPreCBORule(_ => KeepTextSubqueriesApart)
+    extensions.injectPlannerStrategy(_ => NormaliseKeysOfNotIn)
+    extensions.injectQueryStageOptimizerRule(_ => HideRowCountOfCache)
+    extensions.injectColumnar(_ =>
+      new ColumnarRule {
+        override def preColumnarTransitions: Rule[SparkPlan] = new LimitWindowPartitions(Int.MaxValue)
+      })
   }
 }
 

@@ -1,0 +1,41 @@
+package hypercube.spark.fixes
+
+import org.apache.spark.unsafe.types.UTF8String
+
+/** What generated code calls in place of, or before, the functions that `MendScalarFunctions` mends. */
+object MendedFunctions {
+  private val FarthestPosition: Int = Int.MaxValue / 2
+
+  /** From here on, adding 1 to a number's square does not change it. */
+  private val Large: Double = 1e9
+
+  /** A position or length, cut short so that the sum of two cannot overflow. */
+  def bounded(position: Int): Int = position.max(-FarthestPosition).min(FarthestPosition)
+
+  /** A position that can be negated and incremented. One that had to be changed is still too far for any array. */
+  def negatable(position: Int): Int = position.max(Int.MinValue + 2)
+
+  /** Loses no digits for negative numbers, or near zero. */
+  def asinh(number: Double): Double = {
+    val size = number.abs
+    val result =
+      if (size > Large) StrictMath.log(size) + StrictMath.log(2)
+      else StrictMath.log1p(size + size * size / (1 + StrictMath.hypot(1, size)))
+    Math.copySign(result, number)
+  }
+
+  /** Masks whole characters, even those beyond the basic plane. A null mask leaves its characters as they are. */
+  def mask(text: UTF8String, upper: UTF8String, lower: UTF8String, digit: UTF8String, other: UTF8String): UTF8String = {
+    def maskOf(character: Int): UTF8String = Character.getType(character) match {
+      case Character.UPPERCASE_LETTER => upper
+      case Character.LOWERCASE_LETTER => lower
+      case Character.DECIMAL_DIGIT_NUMBER => digit
+      case _ => other
+    }
+    if (text == null) null
+    else {
+      val masked = text.toString.codePoints().map(plain => Option(maskOf(plain)).fold(plain)(_.getChar(0))).toArray
+      UTF8String.fromString(new String(masked, 0, masked.length))
+    }
+  }
+}
