@@ -23,7 +23,6 @@
     <module>gateway</module>
     <module>cluster</module>
     <module>cli</module>
-    <module>faults</module>
   </modules>
 
   <properties>
@@ -79,7 +78,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.3</version>
           <configuration>
-            <argLine>@${maven.multiModuleProjectDirectory}/jvm.options -Xmx6g -XX:TieredStopAtLevel=${compilerTier}</argLine>
+            <argLine>@${maven.multiModuleProjectDirectory}/jvm.options -Xmx6g -XX:TieredStopAtLevel=${compilerTier} -XX:ReservedCodeCacheSize=256m</argLine>
             <forkedProcessTimeoutInSeconds>1800</forkedProcessTimeoutInSeconds>
             <systemPropertyVariables>
               <!-- Every Spark in a test checks the plan after each rule that changes it, ours included. -->

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
+MAVEN = ("mvn", "--batch-mode", "--quiet", "-Pfull")
 WRITE_CLASS_PATHS = ("dependency:build-classpath", "-Dmdep.outputFile=target/test.classpath")
 
 
@@ -26,26 +27,45 @@ def module_of(path: Path) -> str:
     return path.relative_to(ROOT).parts[0]
 
 
+def is_python_test(path: Path) -> bool:
+    return path.match("test_*.py") or path.match("*_test.py")
+
+
 def jdk_tool(name: str) -> str:
     home = os.environ.get("JAVA_HOME")
     return f"{home}/bin/{name}" if home else name
 
 
 def maven(*arguments: str) -> None:
-    command = ["mvn", "--batch-mode", "--quiet", "--threads", "4", "-Pfull", *arguments]
+    command = [*MAVEN, "--threads", "4", *arguments]
     if subprocess.run(command, cwd=ROOT, stdin=subprocess.DEVNULL).returncode:
         sys.exit("The build failed: " + " ".join(command))
 
 
+def libraries(module: str) -> list[str]:
+    """Those of the module's tests, once Maven has run with WRITE_CLASS_PATHS."""
+    return (ROOT / module / "target" / "test.classpath").read_text().split(os.pathsep)
+
+
 def class_path(module: str) -> list[str]:
-    """That of the module's tests, once Maven has run with WRITE_CLASS_PATHS."""
-    target = ROOT / module / "target"
-    libraries = (target / "test.classpath").read_text().split(os.pathsep)
-    return [str(target / "test-classes"), str(target / "classes"), *libraries]
+    """The jars come first, since a class-data archive serves only a class path that begins with its own."""
+    return [*libraries(module), *(str(ROOT / module / "target" / name) for name in ("test-classes", "classes"))]
 
 
-def python_with(requirements: Path, environment: Path) -> Path:
-    """Makes a virtual environment, unless it already has these requirements, and returns its interpreter."""
+def python_for(file: Path) -> Path:
+    """The interpreter of an environment that has pytest and the nearest requirements.txt above the file."""
+    for folder in file.relative_to(ROOT).parents:
+        if (requirements := ROOT / folder / "requirements.txt").exists():
+            return python_with(requirements)
+    return python_with_tools()
+
+
+def python_with_tools() -> Path:
+    return python_with(ROOT / "testing" / "requirements.txt")
+
+
+def python_with(requirements: Path) -> Path:
+    environment = ROOT / "target" / "venvs" / relative(requirements.parent).replace("/", "-")
     python, installed = environment / "bin" / "python", environment / "requirements.txt"
     environment.mkdir(parents=True, exist_ok=True)
     with open(environment / "install.lock", "w") as lock:
@@ -53,10 +73,6 @@ def python_with(requirements: Path, environment: Path) -> Path:
         if not installed.exists() or installed.read_text() != requirements.read_text():
             subprocess.run([sys.executable, "-m", "venv", environment], check=True)
             install = ("-m", "pip", "install", "--quiet", "--disable-pip-version-check")
-            subprocess.run([python, *install, "-r", requirements], check=True)
+            subprocess.run([python, *install, "pytest", "-r", requirements], check=True)
             installed.write_text(requirements.read_text())
     return python
-
-
-def python_with_tools() -> Path:
-    return python_with(ROOT / "testing" / "requirements.txt", ROOT / "target" / "tools-venv")

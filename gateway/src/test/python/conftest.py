@@ -1,4 +1,4 @@
-"""Gateways, each a process of its own, for the stock Python client. PythonClientTest says how to start one."""
+"""Gateways, each a process of its own, for the stock Python client. testing/run says how to start one."""
 
 import datetime
 import functools
@@ -7,7 +7,6 @@ import os
 import pathlib
 import socket
 import subprocess
-import sys
 import tempfile
 import time
 import urllib.request
@@ -25,16 +24,6 @@ ACCOUNTS = 300
 
 # A session that is collected waits for the client's pool of threads, and so deadlocks if one of those collects it.
 ConnectSession.__del__ = lambda session: None
-
-
-def pytest_sessionfinish(session):
-    """The client's threads go on retrying the stopped gateway, and Python would wait for them at exit."""
-
-    def leave():
-        sys.stdout.flush()
-        os._exit(int(session.exitstatus))
-
-    session.config.add_cleanup(leave)
 
 
 def free_port():

@@ -30,7 +30,9 @@ record Terminal(Path folder) {
                 process.destroyForcibly();
                 fail("It hangs: " + Files.readString(err));
             }
-            return new Ended(process.exitValue(), Files.readString(out), Files.readString(err));
+            // The JVM announces the options that testing/run gives it.
+            var messages = Files.readString(err).replaceAll("(?m)^Picked up JAVA_TOOL_OPTIONS: .*\n", "");
+            return new Ended(process.exitValue(), Files.readString(out), messages);
         }
 
         void await(Callable<Boolean> condition) throws Exception {

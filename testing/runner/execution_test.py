@@ -1,0 +1,64 @@
+import os
+import sys
+from pathlib import Path
+
+import pytest
+
+from runner.execution import execute
+from runner.jobs import Job, Needs
+
+CORE = max(os.sched_getaffinity(0))
+PASSED = '<testcase name="good"/>'
+
+
+@pytest.fixture
+def run(tmp_path):
+    def outcome_of(script, limit_seconds=300, report=None):
+        if report is not None:
+            (tmp_path / "TEST-example.xml").write_text(f"<testsuite>{report}</testsuite>")
+        job = Job("example", Needs(), ["sh", "-c", script], tmp_path, writes_reports=report is not None)
+        return execute(job, [CORE], limit_seconds, tmp_path)
+
+    return outcome_of
+
+
+def test_a_job_sees_only_its_cores(run):
+    assert run(f"grep -Px 'Cpus_allowed_list:\\s+{CORE}' /proc/self/status").passed == 1
+
+
+def test_a_failed_command_shows_the_end_of_its_log(run):
+    outcome = run("seq 1000; exit 3")
+    (failure,) = outcome.failures
+    assert outcome.passed == 0 and "status 3" in failure and failure.endswith("999\n1000") and "\n500\n" not in failure
+
+
+def test_a_command_that_cannot_run_here_is_skipped_with_its_reason(run):
+    outcome = run("echo needs root; exit 77")
+    assert (outcome.passed, outcome.failures, outcome.skips) == (0, [], ["needs root"])
+
+
+def test_reports_are_counted_test_by_test(run):
+    failed = '<testcase name="bad"><failure>3 is not 4</failure></testcase>'
+    broken = '<testcase name="broken"><error>no file</error></testcase>'
+    skipped = '<testcase name="later"><skipped message="no browser"/></testcase>'
+    outcome = run("exit 1", report=2 * PASSED + failed + broken + skipped)
+    assert outcome.passed == 2
+    assert outcome.failures == ["bad\n3 is not 4", "broken\nno file"]
+    assert outcome.skips == ["later: no browser"]
+
+
+@pytest.mark.parametrize("script, report", [("kill -9 $$", PASSED), ("true", ""), ("exit 77", ""), ("true", "<torn")])
+def test_a_job_fails_if_it_crashes_or_reports_no_test(run, script, report):
+    assert run(script, report=report).failures
+
+
+def test_a_hung_job_is_ended_and_fails_even_if_it_then_exits_cleanly(run):
+    (failure,) = run("trap 'exit 0' QUIT; sleep 1000 & wait", limit_seconds=1).failures
+    assert "had not finished after 1 s" in failure
+
+
+def test_a_daemon_is_measured_and_does_not_outlive_its_job(run, tmp_path):
+    daemon = "import os, time\nwhile time.process_time() < 0.5: pass\nprint(os.getpid(), flush=True)\ntime.sleep(1000)"
+    outcome = run(f"setsid --fork '{sys.executable}' -c '{daemon}' | head -n 1 >pid")
+    assert outcome.passed == 1 and outcome.usage.cpu_seconds >= 0.5
+    assert not Path("/proc", (tmp_path / "pid").read_text().strip()).exists()
