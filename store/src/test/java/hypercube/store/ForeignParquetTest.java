@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.util.List;
 import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.NullType;
 import org.apache.parquet.format.Type;
@@ -53,6 +54,17 @@ class ForeignParquetTest {
                     .setData_page_offset(chunks.get(0).getMeta_data().getData_page_offset());
         });
         assertFails(ErrorCode.CORRUPT_FILE, "two column chunks begin at", () -> it.replace("t=" + file));
+    }
+
+    @Test
+    void aFooterWhoseSchemaDoesNotFitItsCountsOfNullsIsRefused() throws Exception {
+        Path file = it.folder().resolve("a.parquet");
+        try (var written = Files.newDirectoryStream(
+                it.parquet("SELECT nullif(array(id, NULL), array(-1L)) AS ids FROM range(0, 9, 1, 1)"), "part-*")) {
+            Files.copy(written.iterator().next(), file);
+        }
+        editFooter(file, footer -> footer.getSchema().get(1).setRepetition_type(FieldRepetitionType.REQUIRED));
+        assertFails(ErrorCode.CORRUPT_FILE, "ids may be NULL", () -> it.replace("t=" + file));
     }
 
     @ParameterizedTest

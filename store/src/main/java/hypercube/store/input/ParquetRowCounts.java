@@ -9,6 +9,7 @@ import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
+import org.apache.parquet.column.statistics.SizeStatistics;
 import org.apache.parquet.format.Util;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
@@ -33,6 +34,7 @@ final class ParquetRowCounts {
             rows += rowGroup.getRowCount();
             for (ColumnChunkMetaData chunk : rowGroup.getColumns()) {
                 requireValues(file, footer.getFileMetaData().getSchema(), chunk, rowGroup.getRowCount());
+                requireLevels(file, footer.getFileMetaData().getSchema(), chunk);
                 if (chunk.getValueCount() > 0 && !starts.add(chunk.getStartingPos())) {
                     throw damaged(file, "two column chunks begin at byte %,d".formatted(chunk.getStartingPos()));
                 }
@@ -53,6 +55,17 @@ final class ParquetRowCounts {
             throw damaged(
                     file,
                     "a row group counts %,d rows, and its column %s has %,d values".formatted(rows, path[0], values));
+        }
+    }
+
+    /** Some writers count a column's values by their definition levels, which the schema must then have too. */
+    private static void requireLevels(FileStatus file, MessageType schema, ColumnChunkMetaData chunk) {
+        String[] path = chunk.getPath().toArray();
+        SizeStatistics sizes = chunk.getSizeStatistics();
+        int levels = sizes == null ? 0 : sizes.getDefinitionLevelHistogram().size();
+        if (levels > 0 && levels != schema.getMaxDefinitionLevel(path) + 1) {
+            throw damaged(
+                    file, "its schema and its counts disagree on where the column %s may be NULL".formatted(path[0]));
         }
     }
 
