@@ -75,6 +75,31 @@ class CsvOptionsTest {
     }
 
     @Test
+    void aNumberThatContradictsTheDecimalMarkIsRefused() {
+        Path file = it.csv("id;amount\n1;NaN\n2;1.50\n");
+        assertFails(
+                MALFORMED_CSV,
+                "line 3: '1.50' in the column amount is no number",
+                () -> append(file, Map.of("decimal", ",")));
+    }
+
+    @Test
+    void numbersThatMayBeDatesGetANote() {
+        assertEquals(
+                List.of("The column day was loaded as numbers. If they are a spreadsheet's dates, save them as dates."),
+                append(it.csv("zip,day,days\n46052,46052,3\n"), Map.of()).notes());
+    }
+
+    @Test
+    void aTotalIsHeldAgainstAllPiecesOfALargeFile() {
+        String rows = ("x".repeat(1000) + ",2\n").repeat(14_000);
+        assertEquals(
+                14_000,
+                append(it.csv("name,amount\n" + rows + "Total,28000\n"), Map.of())
+                        .rows());
+    }
+
+    @Test
     void aLoadTellsWhatItLeftOut() throws IOException {
         Path file =
                 Files.writeString(it.folder().resolve("a.csv"), "March,\nid,the amount\n1,1.50\n2,n/a\nTotal,1.50\n");

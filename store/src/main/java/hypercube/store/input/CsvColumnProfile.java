@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
+import org.apache.spark.sql.types.NumericType;
 
 /**
  * Learns from all values of a CSV column whether it holds text, numbers or dates, and in which notation. A column that is
@@ -40,6 +41,11 @@ final class CsvColumnProfile implements Serializable {
     private static final Pattern LIKE_A_DATE = Pattern.compile(
             "(?:\\d\\d?(?:/\\d\\d?/|[- ]\\p{L}{3}[- ])\\d\\d(?:\\d\\d)?|[0-3]\\d\\.[01]\\d\\.\\d\\d)(?: .*)?");
 
+    /** A spreadsheet's numbers for the days from 1982 to 2064. Only the column's name can tell them from other numbers. */
+    private static final Pattern SERIAL_DATE = Pattern.compile("[345]\\d{4}(?:\\.\\d+)?");
+
+    private static final Pattern NAME_OF_DATES = Pattern.compile("(?i)date|day|time|(?:^|_)(?:ts|at)$");
+
     private final String name;
     private final CsvNotation[] notations;
 
@@ -54,12 +60,14 @@ final class CsvColumnProfile implements Serializable {
     private long values;
     private long texts;
     private boolean hasFractionsOrDates;
+    private boolean mayBeSerialDates;
     private CsvCell firstText;
     private CsvCell firstCode;
     private CsvCell firstRespelled;
 
     CsvColumnProfile(String name, List<CsvNotation> notations) {
         this.name = name;
+        this.mayBeSerialDates = NAME_OF_DATES.matcher(name).find();
         this.notations = notations.toArray(CsvNotation[]::new);
         this.misfits = new CsvCell[notations.size()];
         this.readings = new CsvTypeInference[notations.size()];
@@ -78,10 +86,12 @@ final class CsvColumnProfile implements Serializable {
             case WHOLE -> {
                 common.add(text);
                 values++;
+                mayBeSerialDates = mayBeSerialDates && SERIAL_DATE.matcher(text).matches();
             }
             case FRACTION -> {
                 read(new CsvCell(file, line, name, text));
                 countFractionOrDate();
+                mayBeSerialDates = mayBeSerialDates && SERIAL_DATE.matcher(text).matches();
             }
             case MOMENT -> addMoment(new CsvCell(file, line, name, text));
             case BOOLEAN -> common.add(text);
@@ -98,6 +108,7 @@ final class CsvColumnProfile implements Serializable {
         }
         values += later.values;
         texts += later.texts;
+        mayBeSerialDates &= later.mayBeSerialDates;
         hasFractionsOrDates |= later.hasFractionsOrDates;
         firstText = firstNonNull(firstText, later.firstText);
         firstCode = firstNonNull(firstCode, later.firstCode);
@@ -147,6 +158,9 @@ final class CsvColumnProfile implements Serializable {
             throw refusal(misfits[0], "may be a number or a list. Give " + notations[chosen].option());
         } else if (values > 0 && type.equals(StringType)) {
             notes.accept("The column %s is text, because no other type holds all of its values.".formatted(name));
+        } else if (mayBeSerialDates && isPlain() && type instanceof NumericType) {
+            notes.accept("The column %s was loaded as numbers. If they are a spreadsheet's dates, save them as dates."
+                    .formatted(name));
         }
         return type;
     }
@@ -225,6 +239,9 @@ final class CsvColumnProfile implements Serializable {
     }
 
     private CodedException mixedNotations() {
+        if (isPlain()) {
+            return refusal(misfits[0], "is no number with " + notations[0].option() + ". Correct it");
+        }
         int own = IntStream.range(0, notations.length)
                 .filter(at -> notations[at].plain(firstRespelled.text()) != null)
                 .findFirst()

@@ -26,7 +26,7 @@ record CsvNumberNotation(char decimalMark, String unit) implements CsvNotation {
 
     @Override
     public String plain(String text) {
-        if (decimalMark == '.' && CsvValue.isPlainNumber(text)) {
+        if ((decimalMark == '.' || !text.contains(".")) && CsvValue.isPlainNumber(text)) {
             return text;
         }
         String signed = withoutUnit(text);

@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.StructType;
@@ -122,9 +123,13 @@ record CsvTask(
         if (line.width() != header.width()) {
             throw file().malformed(
                             line.number(),
-                            ("the header has %d fields, and this has %d, when split at %s. Quote a field that holds the delimiter,"
+                            ("the header has %d fields, and this has %d, when split at %s. It starts with '%s'. Quote a field that holds the delimiter,"
                                             + " or describe the file with --delimiter, --header or --footer")
-                                    .formatted(header.width(), line.width(), dialect.shown()));
+                                    .formatted(
+                                            header.width(),
+                                            line.width(),
+                                            dialect.shown(),
+                                            StringUtils.abbreviate(line.stripped(0), 30)));
         }
         for (int at = header.names().size(); at < line.width(); at++) {
             if (!line.stripped(at).isEmpty()) {
