@@ -28,4 +28,15 @@ A file without a `.crc` that is visibly damaged gets none, or the sound file cou
 
 **A mistake.** The first draft wrote a seal that it could not parse, because Jackson took `isKnown` for a field. As a migration, that would have closed sound stores. A seal is now read back before it is written.
 
-**Test.** `DamagedStoreTest`, and `SavedStoresTest` over stores that the builds of `cf07cd8` and `db1bdbe5` wrote.
+**Test.** `DamagedStoreTest`, and `SavedStoresTest` over stores that the builds of `cf07cd8`, `db1bdbe5` and `0ecb4f61` wrote.
+Once, outside the suite, we killed a migration twice with `kill -9`, ran it beside a query of `db1bdbe5` and an append of `cf07cd8`, upgraded a local cluster, and read stores in read-only folders. All answers were right.
+
+**Cost.** Measured on 20 million transfers, 369 MB in six files, on a busy computer. The check before a scan takes 114 ms the first time in a process, and 0.3 to 0.7 ms afterwards.
+The query that migrated took 3.7 s, and other first queries 3.2 to 5.7 s. These are the median seconds of a scan of three columns; the builds also differ in Spark's patch version.
+
+| | `db1bdbe5` | With the fix |
+|---|---|---|
+| In turn, on four cores | 0.76, 1.21, 0.90, 0.83, 0.91, 0.75 | 0.81, 1.41, 1.07, 1.26, 0.83, 0.77 |
+| At the same time, on two cores each, so that both meet the same noise | 1.24, 1.68, 1.50, 2.14 | 1.15, 1.81, 1.35, 2.18 |
+
+On HDFS, a scan costs one more call to the NameNode, and a file one more when it is written and when a process first reads it. That was not timed, and nor were loads.

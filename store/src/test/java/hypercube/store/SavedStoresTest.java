@@ -37,13 +37,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SavedStoresTest {
     private static final String WITHOUT_CHECKSUMS = "cf07cd8";
     private static final String WITH_DOT_FILES = "db1bdbe5";
+    private static final String SEALED = "0ecb4f61";
     private static final RetentionPolicy ONLY_THE_LATEST = new RetentionPolicy(1, Duration.ZERO);
 
     @TempDir
     private Path folder;
 
     @ParameterizedTest
-    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES})
+    @ValueSource(strings = {WITHOUT_CHECKSUMS, WITH_DOT_FILES, SEALED})
     void opensWholeAndTakesLoadsAndExpiry(String commit) throws IOException {
         Fixture it = unpack(commit).open();
         assertWhole(it);
@@ -67,6 +68,11 @@ class SavedStoresTest {
         SavedStore saved = unpack(WITH_DOT_FILES);
         saved.open().replace("other=" + saved.open().csv("x\n1\n"));
         assertProtected(saved);
+    }
+
+    @Test
+    void aSealThatAnEarlierBuildWroteIsHonoured() throws IOException {
+        assertProtected(unpack(SEALED));
     }
 
     @Test
@@ -174,6 +180,8 @@ class SavedStoresTest {
             copy = copy.movedWithoutDotFiles();
             damage(copy.firstDay(), OTHER_UNIT);
             assertRefused(upload(copy, cluster, "/damaged"));
+            onHdfs.disk().delete(".");
+            assertRefused(upload(copy, cluster, "/first")); // Restored under a process that has verified the store.
             assertRefused(copy.open());
         }
     }
