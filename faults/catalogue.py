@@ -4,10 +4,14 @@ import contextlib
 import dataclasses
 import itertools
 import os
+import random
 import threading
 
+from clients.traffic import Traffic
 from history import Fault
 from lab import processes
+from lab.cluster import Cluster
+from lab.machine import Machine
 from lab.network import CLIENTS
 from lab.system import Missed, files, observe
 
@@ -42,10 +46,10 @@ class Kind:
 class Scene:
     """What a fault has to work with. `machine` is the victim, if it wants one."""
 
-    cluster: object
-    traffic: object
-    dice: object
-    machine: object
+    cluster: Cluster
+    traffic: Traffic
+    dice: random.Random
+    machine: Machine
 
     def blow(self, evidence, costs=None, victim=None):
         lost = "worker" if self.cluster.only_works(self.machine.name) else "machine"
