@@ -20,7 +20,7 @@ changed only a method's body in Catalyst 4.3.0, or that lies in Spark's core or 
 | A filter inferred from a collated equality (57727) | No row | 1 | `HideCollatedEqualities` |
 | A cache whose empty partition is filled twice (57547) | No rows | 5 | `HideRowCountOfCache` |
 | An estimate taken for a stage's upper bound (57956) | 29 rows under `LIMIT 7` | 7 | Two adaptive rules are off. `HideRowCountOfOffset` had mended the OFFSET alone, and is gone |
-| A window partition of 2^32 + 5 rows | 5 rows, by its source | An error | `LimitWindowPartitions` |
+| A window partition of 2^32 + 5 rows | 5 rows, going by its source. Our one run was stopped unfinished after 15 minutes | An error | `LimitWindowPartitions` |
 | Merged subqueries over a malformed CSV (59107) | A sum of 4 | 6 | `KeepTextSubqueriesApart` |
 | `-0.0 NOT IN (SELECT 0.0)` (36082) | True | False | `NormaliseKeysOfNotIn` |
 | Nested lambdas that capture different variables (60508) | The first one's value twice | Each its own | `KeepCapturedVariablesApart` |
@@ -89,4 +89,5 @@ The NULL of `IN` (58481), `PIVOT`, the totals of `ROLLUP`, a correlated `LIMIT` 
 **Test.** `FixedInLaterSparksTest`, which also asserts that stock Spark is wrong, except where it would crash or need four billion rows.
 We also ran, once, 1,418 statements of Spark's own SQL files with the extensions and without. That found `reduce` renamed to `aggregate`, which is mended.
 
-**Cost.** Not timed. The recorded plans of the reference queries are unchanged.
+**Cost.** Reading one of six fields from a million JSON records took 1.97, 1.90 and 1.92 s with the JSON optimisation, and 2.53, 2.43 and 2.44 s without, in turn on two cores.
+Nothing else was timed. The recorded plans of the reference queries are unchanged.

@@ -50,7 +50,7 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     Seq(HideCollatedEqualities, KeepCapturedVariablesApart, MendAggregates, MendScalarFunctions)
       .foreach(rule => extensions.injectPlanNormalizationRule(_ => rule))
     extensions.injectPreCBORule(_ => KeepTextSubqueriesApart)
-    extensions.injectPlannerStrategy(_ => NormaliseKeysOfNotIn)
+    extensions.injectPlannerStrategy(new NormaliseKeysOfNotIn(_))
     extensions.injectQueryStageOptimizerRule(_ => HideRowCountOfCache)
     extensions.injectColumnar(_ =>
       new ColumnarRule {
