@@ -12,6 +12,9 @@ copy's key, which is NULL in a total, and then moves the function into the aggre
 Two other designs were weighed and not built. A UNION with a total that is kept only if the input is empty would compute the input, often a join, twice.
 A spare total above the aggregate, dropped if a real one exists, would shuffle all groups a second time.
 
+**A wrong guess.** We took the FILTER to be enough. Beside a DISTINCT, Spark computes the arguments first, so the placeholder made `60 / coalesce(amount, 0)` fail.
+A FILTER on a DISTINCT also made Spark fail on an ordered `listagg`. Computed arguments are therefore NULL for a placeholder, and common functions that skip NULLs get no FILTER.
+
 **Limit.** A pandas aggregate function takes no FILTER, so a query with one is left as Spark plans it.
 
 **Test.** `GroupingSetsTest`, against DuckDB.

@@ -21,6 +21,9 @@ class GroupingSetsTest {
                 "SELECT src, dst, grouping(src), count(DISTINCT cur) FROM %s GROUP BY CUBE (src, dst)",
                 "SELECT count(DISTINCT coalesce(dst, -id, 0)), count(DISTINCT cur), sum(1) FROM %s GROUP BY ROLLUP (src)",
                 "SELECT count(*) FILTER (WHERE cur IS NULL) FROM %s GROUP BY GROUPING SETS ((), (src), ())",
+                "SELECT count(DISTINCT dst), count(DISTINCT cur), max(60 %% coalesce(amount, 0)) FROM %s GROUP BY CUBE (src)",
+                "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY amount + 1), bool_or(id IS NULL),"
+                        + " length(string_agg(DISTINCT coalesce(cur, 'none'), '-')) FROM %s GROUP BY ROLLUP (src)",
                 "SELECT src + 1 FROM %s GROUP BY ROLLUP (src + 1)",
                 "SELECT src, dst, count(*) FROM %s GROUP BY src, ROLLUP (dst)",
                 "SELECT src, count(*) FROM %s GROUP BY ROLLUP (src) HAVING grouping(src) = 0",
@@ -30,6 +33,15 @@ class GroupingSetsTest {
     void theGrandTotalIsRightWithRowsAndWithout(String query) throws SQLException {
         assertAgreesWithDuckDb(query.formatted("transfers"));
         assertAgreesWithDuckDb(query.formatted("(SELECT * FROM transfers WHERE id < (SELECT min(id) FROM accounts))"));
+    }
+
+    @Test
+    void aListInTheGrandTotalHasOnlyTheRowsOwnValues() throws SQLException {
+        var query =
+                "SELECT %s, count(DISTINCT dst + 1), %s(array_agg(coalesce(dst, 0))) FROM transfers GROUP BY ROLLUP (src)";
+        assertAgreesWithDuckDb(
+                query.formatted("listagg(upper(cur), '-') WITHIN GROUP (ORDER BY upper(cur))", "size"),
+                query.formatted("listagg(upper(cur), '-' ORDER BY upper(cur))", "len"));
     }
 
     @Test

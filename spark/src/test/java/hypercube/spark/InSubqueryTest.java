@@ -33,6 +33,7 @@ class InSubqueryTest {
                 "SELECT id, count(src IN (SELECT id FROM accounts)) OVER (ORDER BY id) FROM transfers",
                 "SELECT src IN (SELECT id FROM accounts) AS known, count(*) FROM transfers GROUP BY 1",
                 "SELECT count(src IN (SELECT id FROM accounts)) FROM transfers",
+                "SELECT id, EXISTS (SELECT 1 FROM accounts WHERE risk = dst AND src NOT IN (SELECT id FROM accounts)) FROM transfers",
                 "SELECT dst, dst IN (SELECT risk FROM accounts), count(*) FROM transfers GROUP BY dst",
                 "SELECT dst, max(src) IN (SELECT id FROM accounts) FROM transfers GROUP BY dst",
                 "SELECT id, (src IN (SELECT id FROM accounts)) IN (SELECT id > 9 FROM transfers) FROM transfers",
@@ -92,6 +93,7 @@ class InSubqueryTest {
                 "src NOT IN (SELECT id FROM accounts)",
                 "NOT (amount > 20 AND (src, dst) IN (SELECT id, risk FROM accounts))",
                 "amount > 20 OR src IN (SELECT id FROM accounts WHERE risk = dst)",
+                "EXISTS (SELECT 1 FROM accounts WHERE risk = dst AND src IN (SELECT id FROM accounts))",
                 "CASE WHEN src IN (SELECT id FROM accounts) THEN amount ELSE dst END > 3"
             })
     void aConditionKeepsSparksPlan(String condition) {

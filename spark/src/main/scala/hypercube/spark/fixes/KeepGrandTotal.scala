@@ -30,12 +30,28 @@ private object KeepGrandTotal extends Rule[LogicalPlan] {
     val input = Project(read :+ isInput, sets.copies)
     val totals = sets.grandTotals.map(total => read.map(sets.valueIn(total, _)) :+ Literal.FalseLiteral)
     val rows = Union(input +: totals.map(placeholder(_, input.output)))
-    val nullable = AttributeSet(rows.output.filter(_.nullable))
+    val nulls = AttributeSet(rows.output.filter(_.nullable))
     sets.aggregate.copy(child = rows).transformExpressionsUp {
-      case column: Attribute if nullable.contains(column) => column.withNullability(true)
-      case call: AggregateExpression if !skipsNulls(call.aggregateFunction, nullable) =>
-        call.copy(filter = Some(call.filter.foldLeft[Expression](isInput.toAttribute)(And)))
+      case column: Attribute if nulls.contains(column) => column.withNullability(true)
+      case call: AggregateExpression => onlyWhere(isInput.toAttribute, call, nulls)
     }
+  }
+
+  /**
+   * Beside a DISTINCT, Spark computes the arguments before the FILTER, and a placeholder must raise no error there.
+   *
+   * @param nulls the columns that are NULL in a placeholder
+   */
+  private def onlyWhere(isInput: Attribute, call: AggregateExpression, nulls: AttributeSet): Expression = {
+    def guarded(value: Expression): Expression = value match {
+      case order: SortOrder => order.mapChildren(guarded)
+      case column: Attribute if nulls.contains(column) => column
+      case _ => if (value.foldable) value else If(isInput, value, Literal(null, value.dataType))
+    }
+    val conditions = Option.unless(skipsNulls(call.aggregateFunction))(isInput) ++ call.filter.map(guarded)
+    call.copy(
+      aggregateFunction = call.aggregateFunction.mapChildren(guarded).asInstanceOf[AggregateFunction],
+      filter = conditions.reduceOption(And))
   }
 
   /** One row with the projection's constants, and NULL for all that it takes from the input. */
@@ -47,13 +63,10 @@ private object KeepGrandTotal extends Rule[LogicalPlan] {
     Project(values, OneRowRelation())
   }
 
-  /** Such a function needs no FILTER, which would make Spark copy the rows once more for a DISTINCT. */
-  private def skipsNulls(function: AggregateFunction, nulls: AttributeSet): Boolean = function match {
-    case _: Count | _: Sum | _: Average | _: Min | _: Max =>
-      function.children.exists {
-        case column: Attribute => nulls.contains(column)
-        case _ => false
-      }
+  /** These need no FILTER. For one on a DISTINCT, Spark copies the rows once more, and fails on an ordered listagg. */
+  private def skipsNulls(function: AggregateFunction): Boolean = function match {
+    case _: Count | _: Sum | _: Average | _: Min | _: Max | _: ListAgg | _: CollectList | _: CollectSet =>
+      function.children.headOption.exists(!_.foldable)
     case _ => false
   }
 }

@@ -23,15 +23,16 @@ private object KeepNullOfInSubquery extends Rule[LogicalPlan] {
     else
       plan.transformUpWithPruning(_.containsPattern(IN_SUBQUERY)) {
         case filter: Filter => filter.mapExpressions(asCondition)
-        case join: Join =>
-          join.mapExpressions(asCondition).transformExpressionsUp {
-            // Spark looks this one up in a set, and mistakes the set's NULLs.
-            case in: InSubquery if in.nullable && isConstant(in) => computedOnce(in)
-            // Here Spark overlooks the NOT, and so negates the false that it has made of NULL.
-            case Not(in: InSubquery) if in.nullable => Not(threeValued(in))
-          }
+        case join: Join => join.mapExpressions(asJoinCondition)
         case node: UnaryNode => node.mapExpressions(asValue)
       }
+
+  private def asJoinCondition(condition: Expression): Expression = asCondition(condition).transformUp {
+    // Spark looks this one up in a set, and mistakes the set's NULLs.
+    case in: InSubquery if in.nullable && isConstant(in) => computedOnce(in)
+    // Here Spark overlooks the NOT, and so negates the false that it has made of NULL.
+    case Not(in: InSubquery) if in.nullable => Not(threeValued(in))
+  }
 
   /** Mends an expression whose NULL has the effect of false. */
   private def asCondition(condition: Expression): Expression = condition match {
@@ -47,6 +48,9 @@ private object KeepNullOfInSubquery extends Rule[LogicalPlan] {
     case CaseWhen(branches, otherwise) =>
       CaseWhen(branches.map { case (when, result) => asCondition(when) -> asValue(result) }, otherwise.map(asValue))
     case EqualNullSafe(_, TrueLiteral) | Coalesce(Seq(_, FalseLiteral)) => value.mapChildren(asCondition)
+    case subquery: SubqueryExpression =>
+      val (outerValues, conditions) = subquery.children.splitAt(subquery.getOuterAttrs.size)
+      subquery.withNewChildren(outerValues ++ conditions.map(asJoinCondition))
     case call: AggregateExpression =>
       call.withNewChildren(asValue(call.aggregateFunction) +: call.filter.map(asCondition).toSeq)
     case _ => value.mapChildren(asValue)
