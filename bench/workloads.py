@@ -28,10 +28,12 @@ class Workload:
 NEWEST_TRANSFERS = ("transfers", "ts >= TIMESTAMP_NTZ '2026-12-29 00:00:00'")
 NEWEST_MOVEMENTS = ("movements", "loaded_on >= DATE '2026-07-01'")
 NEWEST_ORDERS = ("orders", "ordered_at >= TIMESTAMP_NTZ '2025-06-29 00:00:00'")
+NEWEST_TRADES = ("trades", "traded_at >= TIMESTAMP_NTZ '2026-06-29 00:00:00'")
 
 WORKLOADS = {
     "varied": Workload("varied.py", newest_day=NEWEST_TRANSFERS),
     "layered": Workload("layered.py", "remittances.sql", NEWEST_MOVEMENTS),
     "marketplace": Workload("marketplace.py", "marketplace.sql", NEWEST_ORDERS),
     "batch": Workload("batch.py", newest_day=NEWEST_TRANSFERS),
+    "securities": Workload("securities.py", "securities.sql", NEWEST_TRADES),
 }
