@@ -38,16 +38,16 @@ changed only a method's body in Catalyst 4.3.0, or that lies in Spark's core or 
 | `element_at` and `array_insert` at -2^31 | A crash of the JVM | NULL or an error | The same |
 | `asinh(-1e9)` | `-Infinity` | -21.4164 | The same |
 | `mask` beyond the basic plane | Unmasked, or two masks | One mask | The same |
+| `parse_json` of half a surrogate pair (56654) | `?` | An error | The same |
+| Those scalar functions inside `VALUES` | As above | As above | `MendValuesLists`, and the parser no longer computes such lists |
 
 ## Different in 4.3.0, and left
 
 | Case | Here | Why it is left |
 |---|---|---|
-| The scalar functions above inside `VALUES` | As in 4.1.4 | Spark computes them before any rule of an extension sees them with their types |
 | `var_pop`, `covar_pop`, `corr` beyond 1e154 (58291) | NaN | A square overflows. A fix would replace these aggregates in every query |
 | `percentile` (57982) | Falls by one binary digit in 2 of 198 groups near 1e18 | Rounding |
 | `acosh` near 1 | Differs in the 11th digit | Rounding |
-| `parse_json` of half a surrogate pair (56654) | `?` | UTF-8 has no such character |
 | `reverse` of a BINARY | Reverses it as text | In 4.1 the function takes only text and arrays |
 
 One more is wrong in 4.3.0 too, and is left: `a = b AND CAST(a AS STRING) = '0.0'` loses the row `(0.0, -0.0)`. Hiding the equalities of doubles, as we hide

@@ -51,6 +51,9 @@ class FixedInLaterSparksTest {
             0.0;      SELECT mode(x) FROM VALUES 0D, 0D, -0.0D, -0.0D, 1D, 1D, 1D AS v(x)
             1,x;      SELECT array_join(array(string(id), NULL), ',', note) FROM t WHERE id = 1
             [2, 3];   SELECT slice(array(1, 2, 3), 2, 2147483647)
+            [2, 3];   VALUES (slice(array(1, 2, 3), 2, 2147483647))
+            aX;       VALUES (overlay('abc' PLACING 'X' FROM 2 FOR 2147483647))
+            0;        SELECT count(try_parse_json(chr(34) || chr(92) || 'uD835' || chr(34))) FROM t
             aX;       SELECT overlay('abc' PLACING 'X' FROM id FOR 2147483647) FROM t WHERE id = 2
             abcX;     SELECT overlay('abc' PLACING 'X' FROM 2147483646 + id) FROM t WHERE id = 1
             -21.4164; SELECT round(asinh(-1e9 * id), 4) FROM t WHERE id = 1
@@ -65,6 +68,8 @@ class FixedInLaterSparksTest {
     @ParameterizedTest
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             INVALID_ARRAY_INDEX;       SELECT array(id, id)[5] FROM t
+            INVALID_INLINE_TABLE;      VALUES (floor(1e30)), (1)
+            Half of a surrogate pair;  SELECT to_json(parse_json(chr(34) || chr(92) || 'uDC00' || chr(34))) FROM t
             CAST_OVERFLOW;             SELECT ceil(1e30 * id) FROM t
             CAST_OVERFLOW;             SELECT floor(sqrt(-id)) FROM t
             UTF8_BINARY or UTF8_LCASE; SELECT approx_top_k(note COLLATE UNICODE_CI) FROM t GROUP BY id
@@ -78,6 +83,8 @@ class FixedInLaterSparksTest {
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             SELECT id, note FROM (SELECT id FROM t) NATURAL JOIN t NATURAL JOIN (SELECT 1 AS unshared)
             SELECT floor(id / -3), ceil(id / 3), ceil(nullif(id, 1) / 3), count(*) FROM t GROUP BY ALL
+            VALUES (array(1, 2)[0], floor(2.5D), mask('aB'), nvl(1, 2)), (-1, 1 + 1, array_join(array('a'), ',', NULL), NULL)
+            SELECT to_json(parse_json(translate('|/uD835/uDC00 //uD835|', '|/', chr(34) || chr(92)))) FROM t
             SELECT capital = small, count(*) FROM t GROUP BY small = capital
             SELECT transform(pair, a -> filter(pair, b -> b > a)) FROM t GROUP BY transform(pair, x -> filter(pair, y -> y > x))
             SELECT element_at(pair, -id), slice(pair, 1, id), array_insert(pair, -id, 0), array(id, 7)[1], mask(note, NULL) FROM t

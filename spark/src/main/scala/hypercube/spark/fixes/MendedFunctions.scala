@@ -2,6 +2,8 @@ package hypercube.spark.fixes
 
 import org.apache.spark.unsafe.types.UTF8String
 
+import scala.util.matching.Regex
+
 /** What generated code calls in place of, or before, the functions that `MendScalarFunctions` mends. */
 object MendedFunctions {
   private val FarthestPosition: Int = Int.MaxValue / 2
@@ -9,11 +11,22 @@ object MendedFunctions {
   /** From here on, adding 1 to a number's square does not change it. */
   private val Large: Double = 1e9
 
+  private val UnicodeEscape: UTF8String = UTF8String.fromString("\\u")
+
+  /** One escape in JSON: a surrogate pair, or half of one, which is the group, or any other. */
+  private val JsonEscape: Regex = "(?i)\\\\(?:ud[89ab]..\\\\ud[c-f]..|(ud[89a-f]..)|.)".r
+
   /** A position or length, cut short so that the sum of two cannot overflow. */
   def bounded(position: Int): Int = position.max(-FarthestPosition).min(FarthestPosition)
 
   /** A position that can be negated and incremented. One that had to be changed is still too far for any array. */
   def negatable(position: Int): Int = position.max(Int.MinValue + 2)
+
+  /** JSON that has half of a surrogate pair becomes malformed, with the cause at its start. Spark would read a `?`. */
+  def spoiledIfHalfACharacter(json: UTF8String): UTF8String =
+    if (json.contains(UnicodeEscape) && JsonEscape.findAllMatchIn(json.toString).exists(_.group(1) != null))
+      UTF8String.fromString(s"Half of a surrogate pair in $json")
+    else json
 
   /** Loses no digits for negative numbers, or near zero. */
   def asinh(number: Double): Double = {

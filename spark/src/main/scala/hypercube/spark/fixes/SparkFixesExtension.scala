@@ -46,6 +46,8 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
   private def addFixesOfLaterReleases(extensions: SparkSessionExtensions): Unit = {
     extensions.injectHintResolutionRule(_ => MatchNaturalJoinColumns.Defer)
     extensions.injectResolutionRule(_ => MatchNaturalJoinColumns)
+    extensions.injectHintResolutionRule(_ => MendValuesLists.Defer)
+    extensions.injectResolutionRule(_ => MendValuesLists)
     NullableAccumulator.functions.foreach(extensions.injectFunction)
     Seq(HideCollatedEqualities, KeepCapturedVariablesApart, MendAggregates, MendScalarFunctions)
       .foreach(rule => extensions.injectPlanNormalizationRule(_ => rule))
