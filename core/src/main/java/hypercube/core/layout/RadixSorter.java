@@ -8,7 +8,7 @@ import java.util.Arrays;
  * <p>Two passes over the words' leading digits tell nearly all rows apart, however wide the words are. The few that still
  * agree are then sorted among themselves.
  */
-final class RadixSorter {
+public final class RadixSorter {
     private static final int MOST_DIGIT_BITS = 11;
     private static final int MOST_INSERTED_ROWS = 48;
 
@@ -17,7 +17,7 @@ final class RadixSorter {
     private final long[] words;
     private final long[] spareWords;
 
-    RadixSorter(int size) {
+    public RadixSorter(int size) {
         order = new int[size];
         spareOrder = new int[size];
         words = new long[size];
@@ -37,16 +37,17 @@ final class RadixSorter {
         sort(0, order.length);
     }
 
-    int[] order() {
+    public int[] order() {
         return order;
     }
 
     /** The words of the latest sort, in order. */
-    long[] words() {
+    public long[] words() {
         return words;
     }
 
-    private void sort(int from, int to) {
+    /** Sorts a part of {@link #order} by what the caller has put in the same places of {@link #words}. */
+    public void sort(int from, int to) {
         if (to - from <= MOST_INSERTED_ROWS) {
             insert(from, to);
             return;

@@ -12,8 +12,8 @@ import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
-/** A local file for the blocks of a cell that memory cannot hold. It uses no channel, which an interrupt would close. */
-final class SpillFile implements AutoCloseable {
+/** A local file for blocks of rows that memory cannot hold. It uses no channel, which an interrupt would close. */
+public final class SpillFile implements AutoCloseable {
     private final Path path;
     /** Each has its own position, so that threads need not take turns. */
     private final Queue<RandomAccessFile> idleReaders = new ConcurrentLinkedQueue<>();
@@ -24,7 +24,7 @@ final class SpillFile implements AutoCloseable {
     private long length;
     private volatile boolean damaged;
 
-    SpillFile(Path path) {
+    public SpillFile(Path path) {
         this.path = path;
         try {
             this.file = new RandomAccessFile(path.toFile(), "rw");
@@ -34,7 +34,7 @@ final class SpillFile implements AutoCloseable {
     }
 
     /** Returns where the bytes begin. */
-    synchronized long append(byte[] bytes) {
+    public synchronized long append(byte[] bytes) {
         try {
             file = file == null ? new RandomAccessFile(path.toFile(), "rw") : file;
             file.seek(length);
@@ -47,7 +47,7 @@ final class SpillFile implements AutoCloseable {
     }
 
     /** A block that has been appended. It does not hold on to the bytes that it came in. */
-    TileBlock block(TileBlockHeader header, long position) {
+    public TileBlock block(TileBlockHeader header, long position) {
         return new TileBlock(header, () -> readBlock(position, header.length()));
     }
 
@@ -79,7 +79,7 @@ final class SpillFile implements AutoCloseable {
     }
 
     /** Closes its handles until it is used again, since an executor may keep thousands of cells. */
-    synchronized void rest() {
+    public synchronized void rest() {
         try {
             if (file != null) {
                 file.close();
@@ -105,7 +105,7 @@ final class SpillFile implements AutoCloseable {
 
     private UncheckedIOException failed(String verb, IOException cause) {
         return new UncheckedIOException(
-                "Cannot %s %s, which holds a cell that is too large for memory: %s"
+                "Cannot %s %s, which holds rows that do not fit in memory: %s"
                         .formatted(verb, path, cause.getMessage()),
                 cause);
     }

@@ -1,0 +1,2 @@
+/** Hashing, comparing and numbering the keys of joins, groups, sorts and windows. */
+package hypercube.core.vector.keys;

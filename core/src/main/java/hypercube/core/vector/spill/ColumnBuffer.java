@@ -1,0 +1,166 @@
+package hypercube.core.vector.spill;
+
+import hypercube.core.tile.WordColumn;
+import hypercube.core.tile.WordColumnBuilder;
+import hypercube.core.vector.ValueKind;
+import java.math.BigInteger;
+import java.util.Arrays;
+
+/** A column that grows by copies of other columns' values, and can be read meanwhile. What it holds never changes. */
+public final class ColumnBuffer {
+    /** Half of what an array can hold, which leaves room for the batch that crosses the line. */
+    private static final int FULL_LENGTH = 1 << 30;
+
+    private final ValueKind kind;
+    private long[] words = {};
+    private boolean[] nulls;
+    private byte[] heap;
+    private int size;
+    private int heapBytes;
+    private WordColumn view = new WordColumn(words, null, null);
+
+    public ColumnBuffer(ValueKind kind) {
+        this.kind = kind;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** The values so far, without a copy. Its arrays may be longer than {@link #size}. */
+    public WordColumn view() {
+        return view;
+    }
+
+    /** The values so far, in arrays that are exactly as long. */
+    public WordColumn toColumn() {
+        return size == words.length
+                ? view
+                : new WordColumn(Arrays.copyOf(words, size), nulls == null ? null : Arrays.copyOf(nulls, size), heap);
+    }
+
+    public long bytes() {
+        return (long) words.length * (nulls == null ? Long.BYTES : Long.BYTES + 1) + (heap == null ? 0 : heap.length);
+    }
+
+    /** Whether its arrays are near the longest that Java allows, so that its holder must spill as if refused. */
+    public boolean isFull() {
+        return Math.max(size, heapBytes) >= FULL_LENGTH;
+    }
+
+    /** Appends the first {@code count} values. */
+    public void addAll(WordColumn values, int count) {
+        makeRoom(count);
+        if (heap != null || values.heap() != null) {
+            for (int row = 0; row < count; row++) {
+                add(values, row);
+            }
+            return;
+        }
+        System.arraycopy(values.words(), 0, words, size, count);
+        if (values.nulls() != null) {
+            System.arraycopy(values.nulls(), 0, nulls(), size, count);
+        }
+        size += count;
+    }
+
+    /** Appends the values of the first {@code count} of these rows. */
+    public void addPicked(WordColumn values, int[] rows, int count) {
+        makeRoom(count);
+        if (heap != null || values.heap() != null) {
+            for (int i = 0; i < count; i++) {
+                add(values, rows[i]);
+            }
+            return;
+        }
+        long[] from = values.words();
+        for (int i = 0; i < count; i++) {
+            words[size + i] = from[rows[i]];
+        }
+        if (values.nulls() != null) {
+            boolean[] missing = nulls();
+            for (int i = 0; i < count; i++) {
+                missing[size + i] = values.nulls()[rows[i]];
+            }
+        }
+        size += count;
+    }
+
+    public void add(WordColumn values, int row) {
+        if (values.isNull(row)) {
+            addNull();
+        } else if (values.heap() == null) {
+            addWord(values.words()[row]);
+        } else {
+            addBytes(values.heap(), values.offset(row), values.length(row));
+        }
+    }
+
+    public void addNull() {
+        makeRoom(1);
+        nulls()[size++] = true;
+    }
+
+    public void addWord(long word) {
+        if (heap != null) {
+            byte[] bytes = BigInteger.valueOf(word).toByteArray();
+            addBytes(bytes, 0, bytes.length);
+            return;
+        }
+        makeRoom(1);
+        words[size++] = word;
+    }
+
+    public void addBytes(byte[] bytes, int offset, int length) {
+        makeRoom(1);
+        if (heap == null) {
+            startHeap();
+        }
+        words[size++] = store(bytes, offset, length);
+    }
+
+    /** Lets so many more values in without growing again. */
+    public void makeRoom(int count) {
+        if (count > words.length - size) {
+            int capacity = grown(words.length, Math.addExact(size, count));
+            words = Arrays.copyOf(words, capacity);
+            nulls = nulls == null ? null : Arrays.copyOf(nulls, capacity);
+            view = new WordColumn(words, nulls, heap);
+        }
+    }
+
+    /** The decimals that were words until now move to the heap. Earlier views keep the words that they had. */
+    private void startHeap() {
+        heap = new byte[64];
+        if (kind == ValueKind.WIDE_DECIMAL) {
+            words = words.clone();
+            for (int row = 0; row < size; row++) {
+                byte[] bytes = BigInteger.valueOf(words[row]).toByteArray();
+                words[row] = view.isNull(row) ? 0 : store(bytes, 0, bytes.length);
+            }
+        }
+        view = new WordColumn(words, nulls, heap);
+    }
+
+    private long store(byte[] bytes, int offset, int length) {
+        if (length > heap.length - heapBytes) {
+            heap = Arrays.copyOf(heap, grown(heap.length, Math.addExact(heapBytes, length)));
+            view = new WordColumn(words, nulls, heap);
+        }
+        System.arraycopy(bytes, offset, heap, heapBytes, length);
+        heapBytes += length;
+        return WordColumn.locate(heapBytes - length, length);
+    }
+
+    private boolean[] nulls() {
+        if (nulls == null) {
+            nulls = new boolean[words.length];
+            view = new WordColumn(words, nulls, heap);
+        }
+        return nulls;
+    }
+
+    private static int grown(int length, int needed) {
+        return Math.max(needed, (int) Math.min(WordColumnBuilder.MAX_HEAP_BYTES, 2L * length));
+    }
+}
