@@ -12,5 +12,5 @@ with the column as text, or say with `--types` that the values are numbers.
 
 **Test.** `CsvAsSavedTest.anAppendDoesNotTurnAnIdentifierIntoANumber`.
 
-**Cost.** The values of `column=value` folders go through the same check. An append of Parquet files under `month=01` to a table
-whose `month` is an `INT` is refused too, until the folder is named `month=1` or the table is loaded again.
+**Folders.** The values of `column=value` folders go through the same check, which at first refused an append of `month=01` to a table
+that began with `month=12`. A folder may now pad one digit to two, as months, days and hours are. `account=0042` is still refused.

@@ -2,6 +2,7 @@ package hypercube.store;
 
 import static hypercube.store.Fixture.assertFails;
 import static hypercube.store.error.ErrorCode.MALFORMED_CSV;
+import static hypercube.store.error.ErrorCode.SCHEMA_MISMATCH;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -100,6 +101,9 @@ class CsvAsSavedTest {
                 arguments("name,city,amount\nAda,Rome,1\nTotal,,7\n", 3, "--footer 1"),
                 arguments("name,city,amount\nAda,Rome,1\nSubtotal,,1\nBen,Oslo,2\n", 3, "--footer 0"),
                 arguments("name,amount\nAda,1.50\nBen,2.00\n,3.50\n", 4, "--footer 1"),
+                arguments("firm,listed,sales\nEni,0,50\nShell,1,70\nTotal,1,90\n", 4, "--footer 0"),
+                arguments("name,amount,unit\nAda,1.50,EUR\nBen,2.00,EUR\nTotal,3.50,EUR\n", 4, "--footer 1"),
+                arguments("name,amount\nAda,1.50\nBen,2.00\nTotal for March,3.50\n", 4, "--footer 1"),
                 arguments("name,city\nAda,Rome\nname,city\nBen,Oslo\n", 3, "repeats the header"));
     }
 
@@ -113,7 +117,7 @@ class CsvAsSavedTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0042", "+42", "-042", "\u0664\u0662"})
+    @ValueSource(strings = {"0042", "+42", "-042", "(42)", "42-", "555 123", "\u0664\u0662"})
     void anAppendDoesNotTurnAnIdentifierIntoANumber(String account) {
         it.replace("t=" + it.csv("src,dst\n42,7\n"));
         assertFails(
@@ -121,6 +125,48 @@ class CsvAsSavedTest {
                 "line 2: the column dst is BIGINT, which cannot hold '" + account + "'",
                 () -> it.append("t=" + it.csv("src,dst\n9," + account + "\n")));
         assertEquals(List.of("[42,7]"), it.rows("FROM t"));
+    }
+
+    @Test
+    void anotherFilesDecimalCommaDoesNotMultiplyAPlainNumber() {
+        it.replace("t=" + it.csv("id,amount\n1,0.125\n"));
+        String plain = "t=" + it.csv("id,amount\n2,1.250\n");
+        String german = "t=" + it.csv("id;amount\n3;2,5\n");
+        assertFails(MALFORMED_CSV, "'1.250'", () -> it.append(plain, german));
+    }
+
+    @Test
+    void datesWithPointsDoNotSettleTheOrderOfDatesWithSlashes() {
+        String american = "t=" + it.csv("id,day\n1,01/02/2026\n");
+        String german = "t=" + it.csv("id;day\n2;02.01.2026\n");
+        assertFails(MALFORMED_CSV, "--date-format M/d/yyyy", () -> it.replace(american, german));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"csv", "parquet"})
+    void aFolderMayPadAMonthButNotAnAccount(String format) {
+        it.replace(folderOfOneRow(format, "12"));
+        it.append(folderOfOneRow(format, "01"));
+        assertFails(
+                format.equals("csv") ? MALFORMED_CSV : SCHEMA_MISMATCH,
+                "'0042'",
+                () -> it.append(folderOfOneRow(format, "0042")));
+        assertEquals(List.of("[0,12]", "[0,1]"), it.rows("FROM t"));
+
+        it.replace(folderOfOneRow(format, "02"));
+        it.append(folderOfOneRow(format, "03"));
+        assertEquals(List.of("[0,02]", "[0,03]"), it.rows("FROM t"));
+    }
+
+    private String folderOfOneRow(String format, String value) {
+        Path folder = it.folder().resolve("in-" + value);
+        it.spark()
+                .range(0, 1, 1, 1)
+                .write()
+                .format(format)
+                .option("header", true)
+                .save(folder + "/part=" + value);
+        return "t=" + folder;
     }
 
     @Test

@@ -22,7 +22,8 @@ import org.apache.spark.sql.types.StringType;
 record CsvColumn(String name, DataType type, List<CsvNotation> notations, boolean plainFirst, boolean declared)
         implements Serializable {
     private static final Pattern LEADING_ZEROS = Pattern.compile("^(-?)0+(?=\\d)");
-    private static final Pattern WHOLE_LIKE_A_CODE = Pattern.compile("\\+\\d+|\\d+[eE]\\d+");
+    private static final Pattern WHOLE_LIKE_A_CODE =
+            Pattern.compile("\\+\\d+|\\d+[eE]\\d+|\\(\\d+\\)|\\d+-|\\d+ [\\d ]+");
 
     static boolean isText(DataType type) {
         return type instanceof StringType || type instanceof BinaryType;

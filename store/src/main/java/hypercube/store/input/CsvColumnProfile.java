@@ -64,6 +64,7 @@ final class CsvColumnProfile implements Serializable {
     private CsvCell firstText;
     private CsvCell firstCode;
     private CsvCell firstRespelled;
+    private CsvCell firstWithPoint;
 
     CsvColumnProfile(String name, List<CsvNotation> notations) {
         this.name = name;
@@ -89,7 +90,11 @@ final class CsvColumnProfile implements Serializable {
                 mayBeSerialDates = mayBeSerialDates && SERIAL_DATE.matcher(text).matches();
             }
             case FRACTION -> {
-                read(new CsvCell(file, line, name, text));
+                CsvCell cell = new CsvCell(file, line, name, text);
+                if (firstWithPoint == null && text.contains(".")) {
+                    firstWithPoint = cell;
+                }
+                read(cell);
                 countFractionOrDate();
                 mayBeSerialDates = mayBeSerialDates && SERIAL_DATE.matcher(text).matches();
             }
@@ -113,6 +118,7 @@ final class CsvColumnProfile implements Serializable {
         firstText = firstNonNull(firstText, later.firstText);
         firstCode = firstNonNull(firstCode, later.firstCode);
         firstRespelled = firstNonNull(firstRespelled, later.firstRespelled);
+        firstWithPoint = firstNonNull(firstWithPoint, later.firstWithPoint);
         return this;
     }
 
@@ -127,6 +133,18 @@ final class CsvColumnProfile implements Serializable {
             throw mixedNotations();
         }
         return fitting().mapToObj(at -> notations[at]).toList();
+    }
+
+    /** Refuses the column if a decimal comma in one value would make another's {@code 1.250} a thousand times as much. */
+    void requirePlainFractionsUnchanged() {
+        if (firstWithPoint != null && misfits[0] != null) {
+            throw firstWithPoint.refused(
+                    "seems to have a decimal point, unlike %s on line %d of %s. Write them alike, or give --decimal ',' if its point marks thousands"
+                            .formatted(
+                                    misfits[0].quoted(),
+                                    misfits[0].line(),
+                                    misfits[0].file().name()));
+        }
     }
 
     /** @param commaDelimited whether {@code 1,2} may as well be a list as a number */

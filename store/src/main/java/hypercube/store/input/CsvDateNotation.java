@@ -26,6 +26,7 @@ final class CsvDateNotation implements CsvNotation {
             "yyyy-M-d",
             "yyyy/M/d",
             "yyyy.MM.dd",
+            "d.M.yyyy",
             "d MMM yyyy",
             "d-MMM-yyyy",
             "d MMMM yyyy",
@@ -46,7 +47,7 @@ final class CsvDateNotation implements CsvNotation {
         return options.dateFormat()
                 .map(pattern -> Stream.of(new CsvDateNotation(Stream.of(pattern))))
                 .orElseGet(() -> Stream.of(
-                        new CsvDateNotation(Stream.of("d/M/yyyy", "d-M-yyyy", "d.M.yyyy")),
+                        new CsvDateNotation(Stream.of("d/M/yyyy", "d-M-yyyy")),
                         new CsvDateNotation(Stream.of("M/d/yyyy", "M-d-yyyy"))));
     }
 

@@ -3,6 +3,7 @@ package hypercube.store.input;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import hypercube.store.error.CodedException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
@@ -11,12 +12,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.math.NumberUtils;
 
 /**
@@ -24,7 +28,7 @@ import org.apache.commons.lang3.math.NumberUtils;
  * the sum of the rows above. If the user gives the footer's length, just that many rows are left out instead.
  */
 final class CsvFooterFilter extends AbstractIterator<CsvLine> {
-    private static final Pattern LABEL = Pattern.compile("(?i)(?:(?:grand |sub-?)?totals?|sum|summe|gesamt):?");
+    private static final Pattern LABEL = Pattern.compile("(?i)(?:(?:grand |sub-?)?totals?|summe|sum|gesamt):?");
     private static final int MOST_EMPTY_ROWS = 1 << 20;
 
     private final CsvFile file;
@@ -73,6 +77,12 @@ final class CsvFooterFilter extends AbstractIterator<CsvLine> {
         }
         CsvLine line = lines.next();
         if (line.width() == 1 || !mayBeFooter(line)) {
+            if (endsFile
+                    && !lines.hasNext()
+                    && beginsWithLabel(line)
+                    && sums(line).equals(Set.of(true))) {
+                throw doubtful(line, "Leave it out with --footer 1");
+            }
             return line;
         }
         holdWithEmptyRowsBelow(line);
@@ -124,18 +134,38 @@ final class CsvFooterFilter extends AbstractIterator<CsvLine> {
 
     /** A total has both a label and the right sum. A full row with only the label is data: there is a firm called Total. */
     private boolean isTotal(CsvLine line, boolean last) {
-        boolean addsUp = last
-                && IntStream.range(0, line.width())
-                        .anyMatch(column -> notations.stream().anyMatch(notation -> addsUp(line, column, notation)));
-        if (addsUp && isLabelled(line)) {
+        Set<Boolean> sums = last ? sums(line) : Set.of();
+        boolean addsUp = sums.contains(true);
+        boolean full = line.filled().size() == line.width();
+        if (addsUp && isLabelled(line) && !(full && sums.contains(false))) {
             return true;
-        } else if (addsUp || (isLabelled(line) && line.filled().size() < line.width())) {
-            throw file.malformed(
-                    line.number(),
-                    "this may be a total rather than a row. %s, or give --footer 0 to load it"
-                            .formatted(last ? "Leave it out with --footer " + held.size() : "Remove it"));
+        } else if (addsUp || (isLabelled(line) && !full)) {
+            throw doubtful(line, last ? "Leave it out with --footer " + held.size() : "Remove it");
         }
         return false;
+    }
+
+    private CodedException doubtful(CsvLine line, String advice) {
+        return file.malformed(
+                line.number(),
+                "this may be a total rather than a row. %s, or give --footer 0 to load it".formatted(advice));
+    }
+
+    private boolean beginsWithLabel(CsvLine line) {
+        return !line.isBlank()
+                && label.reset(line.filled().get(0)).lookingAt()
+                && !StringUtils.isAlpha(StringUtils.mid(line.filled().get(0), label.end(), 1));
+    }
+
+    /** For each of the line's numbers, whether it is the sum of its column. */
+    private Set<Boolean> sums(CsvLine line) {
+        return IntStream.range(0, line.width())
+                .filter(column -> notations.stream()
+                        .anyMatch(notation -> number(line, column, notation)
+                                .filter(number -> number.signum() != 0)
+                                .isPresent()))
+                .mapToObj(column -> notations.stream().anyMatch(notation -> addsUp(line, column, notation)))
+                .collect(Collectors.toSet());
     }
 
     /** Without a label, a number that merely repeats one above it is no sign of a total. */

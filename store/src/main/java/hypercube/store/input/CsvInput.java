@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.broadcast.Broadcast;
@@ -58,7 +59,7 @@ final class CsvInput {
         List<CsvFile> files = listings.stream()
                 .flatMap(listing -> listing.files().stream()
                         .map(file -> new CsvFile(
-                                file.getPath().toString(), file.getLen(), FolderColumns.of(listing, file), options)))
+                                file.getPath().toString(), file.getLen(), folderColumns(listing, file), options)))
                 .toList();
         Passes passes = new Passes(options, hadoop, notes);
         List<CsvTask> tasks =
@@ -87,6 +88,18 @@ final class CsvInput {
         return spark.createDataFrame(spread.flatMap(task -> passes.convert(task, names, columns)), schema);
     }
 
+    private List<String[]> folderColumns(FileListing listing, FileStatus file) {
+        List<String[]> columns = FolderColumns.of(listing, file);
+        return table.isEmpty()
+                ? columns
+                : columns.stream()
+                        .map(column -> new String[] {
+                            column[0],
+                            FolderColumns.unpadded(column[1], table.get().typeOf(column[0]))
+                        })
+                        .toList();
+    }
+
     private CsvColumn column(String name, CsvColumnProfile profile, Set<Character> delimiters) {
         Optional<DataType> declared = declaredType(name);
         DataType type = table.map(columns -> columns.typeOf(name))
@@ -109,6 +122,9 @@ final class CsvInput {
                 .filter(notation -> notation instanceof CsvNumberNotation == numeric)
                 .toList();
         // Semicolons are the delimiter of the countries in which 1.234 is a whole number.
+        if (numeric && options.decimalMark().isEmpty() && !delimiters.equals(Set.of(';'))) {
+            profile.requirePlainFractionsUnchanged();
+        }
         boolean plainFirst = numeric
                 ? options.decimalMark().map("."::equals).orElse(profile.isPlain() && !delimiters.contains(';'))
                 : options.dateFormat().isEmpty();

@@ -18,6 +18,7 @@ import org.apache.spark.sql.catalyst.catalog.ExternalCatalogUtils;
 import org.apache.spark.sql.types.DataType;
 import org.apache.spark.sql.types.DataTypes;
 import org.apache.spark.sql.types.DecimalType;
+import org.apache.spark.sql.types.NumericType;
 
 /** The columns that {@code column=value} folders give to the files below them. */
 final class FolderColumns {
@@ -26,6 +27,7 @@ final class FolderColumns {
     private static final Pattern NUMBER =
             Pattern.compile(WHOLE + "(\\.[0-9]+([eE][-+]?[0-9]+)?|[eE][-+][0-9]+)?|NaN|-?Infinity");
     private static final Pattern MOMENT = Pattern.compile("\\d{4}-\\d\\d-\\d\\d( \\d\\d:\\d\\d:\\d\\d(\\.\\d)?)?");
+    private static final Pattern PADDED_DIGIT = Pattern.compile("0[0-9]");
 
     private FolderColumns() {}
 
@@ -67,6 +69,15 @@ final class FolderColumns {
                         .findFirst()
                         .orElse(DataTypes.StringType)));
         return types;
+    }
+
+    /** In a column of numbers, {@code month=01} is 1. Longer padding, as in {@code 0042}, marks an identifier and stays. */
+    static String unpadded(String value, DataType type) {
+        return type instanceof NumericType
+                        && value != null
+                        && PADDED_DIGIT.matcher(value).matches()
+                ? value.substring(1)
+                : value;
     }
 
     private static List<DataType> candidates(Set<String> texts) {

@@ -227,7 +227,7 @@ record ParquetInput(Dataset<Row> rows, List<ParquetFooter> footers) {
         for (String[] column : columns) {
             int at = keys.indexOf(InputSchema.key(column[0]));
             DataType type = schema.fields()[at].dataType();
-            Object value = CsvValue.parse(column[1], type);
+            Object value = CsvValue.parse(FolderColumns.unpadded(column[1], type), type);
             if (value == CsvValue.MISFIT) {
                 throw new CodedException(
                         ErrorCode.SCHEMA_MISMATCH,

@@ -1,0 +1,15 @@
+# The CSV loader's guesses changed or dropped real rows
+
+**Found by.** A second reading of the new loader. Each case was then seen to fail as a test.
+
+| How it showed | Cause | Now |
+|---|---|---|
+| A clean file's `1.250` was appended as 1250, beside a file that had `2,5` | One value settled the decimal mark for all files, and an append skipped the check that a first load has | Refused without `--decimal`, unless all files have semicolons |
+| An American file's `01/02/2026` became 1 February, beside a file that had `02.01.2026` | Dates with points counted as evidence that the day comes first | They settle nothing about dates with slashes |
+| The last row, of the firm Total, was left out | Its flag of 1 was the sum of the flags above, and one such column was enough | A full row is refused if another of its numbers is no sum |
+| `Total,3.50,EUR` and `Total for March,3.50` became rows, which doubles a sum | Any further text ruled a total out | Refused if all of the row's numbers are sums |
+| An append stored `(42)` as -42 and `555 123` as 555123 | A first load takes them for identifiers, but an append did not | Refused, as `0042` is |
+
+**Test.** `CsvAsSavedTest`.
+
+**Left as it is.** One file's `30/01/2026` still settles another's `01/02/2026`, since a folder with one file for each day needs that.
