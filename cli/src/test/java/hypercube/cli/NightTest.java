@@ -84,6 +84,7 @@ class NightTest {
         var usual = terminal.json("night", "asking", "--out", "usual");
         assertTrue(usual.get("reduce").asBoolean());
         assertEquals(0, usual.at("/queries/0/result_rows").asLong());
+        assertTrue(usual.get("busy_fraction").asDouble() > 0, usual::toString);
     }
 
     @Test
@@ -107,6 +108,7 @@ class NightTest {
             assertTrue(summary.findValuesAsText("code").contains("GATEWAY_UNAVAILABLE"), "The freeze came too late.");
             assertNotEquals(
                     1, summary.findValuesAsText("gateway").stream().distinct().count());
+            assertTrue(summary.get("busy_fraction").asDouble() > 0, "The executors' CPU time was not counted.");
             assertExact(before);
 
             terminal.write(

@@ -22,6 +22,7 @@ final class BatchLog {
     private final Instant start;
     private final ReportPage page;
     private final Map<String, BatchQueryRecord> entries = new LinkedHashMap<>();
+    private CpuUse cpu;
 
     BatchLog(
             BatchContext context,
@@ -34,6 +35,8 @@ final class BatchLog {
         this.page = new ReportPage(queries.size());
         this.start = earlier.map(night -> Instant.ofEpochMilli(night.startedEpochMillis()))
                 .orElse(now);
+        this.cpu = earlier.map(night -> new CpuUse(night.executorCpuSeconds(), night.cores()))
+                .orElse(CpuUse.NONE);
         var runs = new HashMap<String, List<QueryAttempt>>();
         earlier.ifPresent(night -> night.queries().forEach(query -> runs.put(query.name(), closed(query))));
         queries.forEach(query ->
@@ -67,6 +70,10 @@ final class BatchLog {
                 .orElseGet(() -> QueryAttempt.begun(id, "unknown"));
         boolean heard = run.error() == null && run.seconds() > 0;
         complete(name, heard ? run : run.ended(report, System.currentTimeMillis(), null), report);
+    }
+
+    synchronized void add(CpuUse used) {
+        cpu = cpu.plus(used);
     }
 
     synchronized void fail(String name, CodedFailure why) {
@@ -116,6 +123,8 @@ final class BatchLog {
                 start.toEpochMilli(),
                 deadline().map(Instant::toEpochMilli).orElse(null),
                 seconds,
+                cpu.seconds(),
+                cpu.cores(),
                 List.copyOf(entries.values()));
     }
 

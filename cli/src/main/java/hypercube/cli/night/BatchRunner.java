@@ -39,6 +39,7 @@ public final class BatchRunner {
     private static final int MOST_IN_FLIGHT = 32;
     private static final Duration TICK = Duration.ofMillis(250);
     private static final int TICKS_PER_SAVE = 4;
+    private static final int TICKS_PER_CPU_READING = 8;
 
     /** A pin lasts for a day, so many renewals in a row may fail. */
     private static final Duration PIN_RENEWAL = Duration.ofMinutes(10);
@@ -77,6 +78,8 @@ public final class BatchRunner {
             logbook.deadline()
                     .ifPresent(deadline -> gateways.set(SessionSettingsGuard.DEADLINE, deadline.toEpochMilli()));
             var runner = new RetryingQueryRunner(out, logbook, terms, progress);
+            var cpu = new ExecutorCpuMeter(logbook::add);
+            cpu.read(gateways).join();
             var tasks = check(runner);
             expectAfterFailover(tasks, logbook);
             int lanes = terms.inFlight().orElseGet(this::usualLanes);
@@ -90,7 +93,11 @@ public final class BatchRunner {
                     agenda,
                     logbook,
                     folder,
+                    cpu,
                     pinRenewal);
+            if (!tasks.isEmpty() && runner.halt().isEmpty()) {
+                cpu.read(gateways).join();
+            }
 
             var summary = logbook.atTheEnd(runner.halt());
             folder.save(summary);
@@ -233,11 +240,13 @@ public final class BatchRunner {
             Agenda agenda,
             BatchLog logbook,
             BatchOutputFolder folder,
+            ExecutorCpuMeter cpu,
             Duration pinRenewal) {
         var began = Instant.now();
         var renewed = start;
         var renewing = CompletableFuture.<Void>completedFuture(null);
         var saving = CompletableFuture.<Void>completedFuture(null);
+        var reading = CompletableFuture.<Void>completedFuture(null);
         for (int tick = 1; !work.isDone(); tick++) {
             work.copy().completeOnTimeout(null, TICK.toMillis(), MILLISECONDS).join();
             var summary = logbook.soFar();
@@ -253,6 +262,9 @@ public final class BatchRunner {
                             () -> progress.show(0, counts));
             if (tick % TICKS_PER_SAVE == 0 && saving.isDone()) {
                 saving = BackgroundThreads.run(() -> folder.save(summary)).exceptionally(triedAgainSoon -> null);
+            }
+            if (tick % TICKS_PER_CPU_READING == 0 && reading.isDone()) {
+                reading = cpu.read(gateways);
             }
             if (renewing.isDone() && !Instant.now().isBefore(renewed.plus(pinRenewal))) {
                 renewed = Instant.now();

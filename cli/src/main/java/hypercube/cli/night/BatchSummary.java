@@ -14,6 +14,7 @@ import java.util.List;
  *
  * @param error why the night stopped short of all its results
  * @param load the id of the load that made the version
+ * @param cores the most that the executors have had
  */
 @JsonNaming(SnakeCaseStrategy.class)
 @JsonIgnoreProperties(ignoreUnknown = true)
@@ -28,6 +29,8 @@ public record BatchSummary(
         long startedEpochMillis,
         Long deadlineEpochMillis,
         double seconds,
+        double executorCpuSeconds,
+        int cores,
         List<BatchQueryRecord> queries) {
 
     static final String FILE = "night.json";
@@ -45,6 +48,11 @@ public record BatchSummary(
     @JsonProperty("missing")
     long missing() {
         return queries.size() - complete() - failed();
+    }
+
+    @JsonProperty("busy_fraction")
+    Double busyFraction() {
+        return cores * seconds > 0 ? executorCpuSeconds / (cores * seconds) : null;
     }
 
     @JsonProperty("completion_seconds_median")

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import hypercube.gateway.CodedFailure;
 import hypercube.gateway.Json;
 import hypercube.store.error.ErrorCode;
@@ -63,6 +64,35 @@ class BatchLogTest {
                 "The joins shuffled 90 rows (estimate 100), and building the layout moved 7 more."
                         + " In all, 720 bytes crossed between machines.",
                 text.substring(text.indexOf("The joins")));
+    }
+
+    @Test
+    void theBusyFractionCoversEveryGatewayAndEveryClient() {
+        var meter = new ExecutorCpuMeter(logbook::add);
+        meter.enter("first session", 500, 8);
+        meter.enter("first session", 530, 8);
+        meter.enter("first session", 520, 8); // Overtaken on its way.
+        meter.enter("second session", 5, 6);
+        meter.enter("second session", 25, 6);
+        var earlier = Json.read(Json.write(logbook.soFar()), BatchSummary.class);
+
+        var resumed = new BatchLog(CONTEXT, BatchOptions.usualFor(7), start, BATCH, Optional.of(earlier));
+        resumed.add(new CpuUse(10, 6));
+        resumed.complete("ada/ring", run("only").ended(report("only", 1), after(10), null), report("only", 1));
+
+        var night = Json.read(Json.write(resumed.atTheEnd(Optional.empty())), JsonNode.class);
+        assertEquals(60, night.get("executor_cpu_seconds").asDouble());
+        assertEquals(0.75, night.get("busy_fraction").asDouble());
+    }
+
+    @Test
+    void aNightThatWasSavedWithoutCpuFiguresHasNoBusyFraction() {
+        var saved = Json.read(Json.write(logbook.soFar()), ObjectNode.class)
+                .remove(List.of("executor_cpu_seconds", "cores", "busy_fraction"));
+
+        var night = Json.read(Json.write(saved), BatchSummary.class);
+        assertEquals(7, night.version());
+        assertNull(night.busyFraction());
     }
 
     private QueryAttempt run(String id) {

@@ -51,9 +51,12 @@ final class FailureDetector implements DriverPlugin {
 
     @Override
     public Object receive(Object message) {
-        return message instanceof MayLeave full
-                ? tracker.othersHaveRoom(full.executor(), full.heldBytes())
-                : tracker.hear((Beat) message);
+        if (message instanceof MayLeave full) {
+            return tracker.othersHaveRoom(full.executor(), full.heldBytes());
+        }
+        var beat = (Beat) message;
+        ExecutorCpuCounter.add(beat.cpuNanos());
+        return tracker.hear(beat);
     }
 
     private void look() {

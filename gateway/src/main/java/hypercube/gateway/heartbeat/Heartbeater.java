@@ -32,6 +32,7 @@ final class Heartbeater implements ExecutorPlugin {
     private Address here;
     private List<File> folders;
     private int heard = -1;
+    private long reportedCpuNanos;
     private volatile boolean hasRunATask;
 
     @Override
@@ -94,7 +95,9 @@ final class Heartbeater implements ExecutorPlugin {
     private void beat() {
         try {
             long free = folders.stream().mapToLong(File::getUsableSpace).min().orElseThrow();
-            var news = (Dismissals) gateway.ask(new Beat(here, free, heard));
+            long cpuNanos = ExecutorCpuCounter.nanosOfThisProcess() - reportedCpuNanos;
+            reportedCpuNanos += cpuNanos;
+            var news = (Dismissals) gateway.ask(new Beat(here, free, cpuNanos, heard));
             heard = news.total();
             news.dismissed().forEach(Address::hangUp);
         } catch (Exception e) {

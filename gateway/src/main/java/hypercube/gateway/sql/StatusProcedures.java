@@ -10,6 +10,7 @@ import static org.apache.spark.sql.types.DataTypes.StringType;
 import hypercube.core.report.QueryEstimate;
 import hypercube.gateway.GatewaySetting;
 import hypercube.gateway.Json;
+import hypercube.gateway.heartbeat.ExecutorCpuCounter;
 import hypercube.gateway.query.ServerContext;
 import hypercube.gateway.query.TrackedQuery;
 import hypercube.spark.Hypercube;
@@ -64,7 +65,7 @@ final class StatusProcedures {
                     "Tells how busy this gateway is, and how large the cluster.",
                     ANALYST,
                     List.of(),
-                    call -> gateway(call.serverContext())));
+                    StatusProcedures::gateway));
 
     private StatusProcedures() {}
 
@@ -157,15 +158,18 @@ final class StatusProcedures {
                         .toList());
     }
 
-    private static ProcedureResult gateway(ServerContext serverContext) {
+    private static ProcedureResult gateway(ProcedureCall call) {
+        ServerContext serverContext = call.serverContext();
         return ProcedureResult.row(
-                "name STRING, executors INT, running INT, queued INT, machines INT, cores INT, ready BOOLEAN",
+                "name STRING, executors INT, running INT, queued INT, machines INT, cores INT, ready BOOLEAN,"
+                        + " executor_cpu_seconds DOUBLE",
                 GatewaySetting.NAME.text(serverContext.conf()),
                 serverContext.workers().held(),
                 serverContext.queries().count(TrackedQuery.State.RUNNING),
                 serverContext.queries().count(TrackedQuery.State.QUEUED),
                 serverContext.workers().machines(),
                 serverContext.workers().cores(),
-                serverContext.contact().whyNotReady().isEmpty());
+                serverContext.contact().whyNotReady().isEmpty(),
+                ExecutorCpuCounter.seconds(call.session().sparkContext().isLocal()));
     }
 }
