@@ -9,10 +9,15 @@ QUERIES_EACH = 5
 def write(out, queries):
     """Writes the queries, which are pairs of a name and its SQL."""
     for number, (name, sql) in enumerate(queries):
-        analyst, place = divmod(number, QUERIES_EACH)
-        folder = out / f"analyst-{analyst:03}"
-        folder.mkdir(parents=True, exist_ok=True)
-        (folder / f"{place}-{name}.sql").write_text(sql)
+        file = out / f"{result_path(number, name)}.sql"
+        file.parent.mkdir(parents=True, exist_ok=True)
+        file.write_text(sql)
+
+
+def result_path(number, name):
+    """Where a query's result lies within the night's output. night.json names the query so."""
+    analyst, place = divmod(number, QUERIES_EACH)
+    return f"analyst-{analyst:03}/{place}-{name}"
 
 
 def read(folder):

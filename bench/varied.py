@@ -181,6 +181,12 @@ class Hunt:
         return f"{head}SELECT {select}\nFROM {source}{where}{tail}"
 
 
+def loosest(shape):
+    """The hunt that lists the tuples of every other hunt of that shape."""
+    form = {"start": "anywhere", "time": "ordered", "money": "any", "channel": "any", "party": "none"}
+    return Hunt(form | {"shape": shape, "without": "nothing", "output": "list", "style": "joins"}, random.Random(0))
+
+
 def draw_hunt(teams, rng):
     """Copies a team's form, a popular one more often, and may change some of its aspects."""
     form = rng.choices(teams, [1 / (rank + 5) for rank in range(TEAMS)])[0]
@@ -193,6 +199,11 @@ def draw_hunt(teams, rng):
 
 def draw(queries, seed):
     """The night's queries, as (name, SQL)."""
+    return ((name, sql) for name, sql, _ in draw_with_hunts(queries, seed))
+
+
+def draw_with_hunts(queries, seed):
+    """The same as (name, SQL, hunt). A reference query has no hunt."""
     rng, teams = random.Random(seed), []
     while len(teams) < TEAMS:
         form = {aspect: choose(aspect, rng) for aspect in CHOICES} | {"place": rng.randrange(8)}
@@ -200,10 +211,10 @@ def draw(queries, seed):
             teams.append(form)
     for number in range(queries):
         if name := UNFILTERED.get(number % 200):
-            yield name[3:], (QUERIES / f"{name}.sql").read_text()
+            yield name[3:], (QUERIES / f"{name}.sql").read_text(), None
         else:
             hunt = draw_hunt(teams, rng)
-            yield f"{hunt.form['start']}-{hunt.form['shape']}", hunt.sql()
+            yield f"{hunt.form['start']}-{hunt.form['shape']}", hunt.sql(), hunt
 
 
 if __name__ == "__main__":

@@ -1,0 +1,59 @@
+"""An analyst who keeps a shell open, and asks the watchlist query again and again with other constants."""
+
+import itertools
+import math
+import subprocess
+import threading
+import time
+
+import engine
+
+PAUSE_SECONDS = 1
+
+
+class Analyst:
+    def __init__(self, system: engine.Engine, version: int) -> None:
+        self.system, self.version = system, version
+        self.sql = (engine.QUERIES / "11-watchlist-ring.sql").read_text()
+        self.watchlists = itertools.cycle(range(400))
+        self.shell: subprocess.Popen[bytes] | None = None
+
+    def ask_until(self, ended: threading.Event, most: float = math.inf) -> dict[str, float]:
+        """The waits, from sending a query's text to having its rows. A failure ends the shell, and another is begun."""
+        waits: list[float] = []
+        failures = 0
+        while len(waits) + failures < most and not ended.wait(PAUSE_SECONDS) and not self.system.is_late():
+            if not self.shell:
+                self.shell = self.system.open_shell()
+                self._ask(f"CALL pin({self.version})")
+            start = time.monotonic()
+            if self._ask(self.sql.replace("% 400 = 7", f"% 400 = {next(self.watchlists)}")):
+                waits.append(round(time.monotonic() - start, 2))
+            else:
+                failures += 1
+                self.leave()
+        self.leave()
+        return describe(waits, failures)
+
+    def leave(self) -> None:
+        if shell := self.shell:
+            self.shell = None
+            shell.kill()
+            shell.wait()
+
+    def _ask(self, statement: str) -> bool:
+        shell = self.shell
+        assert shell and shell.stdin and shell.stdout
+        try:
+            shell.stdin.write(f"{statement};\n".encode())
+            return any(line.endswith(b"]\n") for line in shell.stdout)
+        except BrokenPipeError:
+            return False
+
+
+def describe(waits: list[float], failures: int) -> dict[str, float]:
+    """Quantiles are by nearest rank."""
+    ranked = sorted(waits)
+    quantiles = {"median": 0.5, "p95": 0.95, "max": 1}
+    seconds = {f"seconds_{name}": ranked[math.ceil(q * len(ranked)) - 1] for name, q in quantiles.items() if ranked}
+    return {"answered": len(waits), "failed": failures} | seconds

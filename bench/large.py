@@ -1,0 +1,207 @@
+"""One cold night on a running cluster, in steps that separate commands may take.
+
+The first 89 days are loaded, unless the cluster has them. The clock then covers day 90's append, the layout and the
+varied night. On a cluster that has day 90 too, it covers an append of no rows, whose new version needs a new layout.
+
+It starts and stops nothing on other machines, and needs no DuckDB. Every step has a time limit, and the record in
+WORK/NAME is saved as it grows. `await` waits for the night's halfway point, and `conclude` checks the answers.
+"""
+
+import argparse
+import signal
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import engine
+import night_folder
+import sample
+import varied
+import webhdfs
+from analyst import Analyst
+from large_cluster import LargeCluster
+from large_data import LargeData
+from large_record import LargeRecord
+
+# In the order of a cold run, which waits for the cluster again once its nodes have been restarted.
+SCHEDULE = (
+    ("wait", 60),
+    ("generate", 180),
+    ("split", 90),
+    ("load", 90),
+    ("wait", 60),
+    ("night", 600),
+    ("census", 20),
+    ("sample", 90),
+    ("triangle", 130),
+)
+LIMIT_SECONDS = dict(SCHEDULE)
+LOADING_STEPS = ("generate", "split", "load")
+STEPS = (*LOADING_STEPS, "night", "census", "sample", "triangle")
+TRIANGLE_FIELDS = ("rows", "seconds", "cells", "estimated_rows", "shuffled_rows", "worker_rows_max", "worker_rows_mean")
+
+
+def add_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    limits = ", ".join(f"{step}={seconds}" for step, seconds in LIMIT_SECONDS.items())
+    add("name", help="of the run, its folder and its record")
+    add("--config", type=Path, required=True, metavar="FILE", help="the cluster's file")
+    add("--least-workers", type=int, metavar="N", help="begin once so many have an executor, not all")
+    add("--steps", nargs="+", choices=STEPS, help="(default: all that this run has not done)")
+    add("--load-only", dest="steps", action="store_const", const=LOADING_STEPS, help="stop before the night")
+    add("--queries", type=int, help="(default: 2000)")
+    add("--query-seed", type=int, help="another night over the same data (default: --seed)")
+    add("--watchlist", action="store_true", help="time an analyst's queries beside the night")
+    add("--limit", action="append", type=step_limit, default=[], metavar="STEP=SECONDS", help=f"defaults: {limits}")
+    add("--set", action="append", default=[], metavar="KEY=VALUE", help="a session setting")
+    add("--night-option", action="append", default=[], metavar="OPTION", help="passed to `night`")
+    add("--commit", help="that the cluster was built from (default: this checkout's)")
+    add("--note", help="for the record, such as the kind of machine")
+    parser.set_defaults(transfers=None, seed=None)
+
+
+def step_limit(text: str) -> tuple[str, float]:
+    step, _, seconds = text.partition("=")
+    if step not in LIMIT_SECONDS or not float(seconds) > 0:
+        raise argparse.ArgumentTypeError(f"'{text}' must give positive seconds to one of {', '.join(LIMIT_SECONDS)}")
+    return step, float(seconds)
+
+
+def usual_limit(step: str, next_step: str, spent_seconds: float) -> float:
+    """A step's own seconds, and as many as the run is ahead of its schedule. `wait` is as far ahead as `next_step`."""
+    steps = [name for name, _ in SCHEDULE]
+    due = sum(seconds for _, seconds in SCHEDULE[: steps.index(next_step) if step == "wait" else steps.index(step) + 1])
+    return max(LIMIT_SECONDS[step], due - spent_seconds)
+
+
+def run(options: argparse.Namespace) -> None:
+    """Exits with 1 if a step fails. Even a night that failed has its complete results sampled."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    large = LargeRun(options)
+    facts, failed = large.record.facts, []
+    undone = [step for step in STEPS if step not in facts["step_seconds"] or step in facts["failures"]]
+    steps = options.steps or [step for step in undone if step != "night" or "out" not in facts]
+    if not steps:
+        print(f"The run in {large.record.folder} has taken all its steps.")
+        return
+    if "night" in steps and "out" in facts:
+        sys.exit(f"The run in {large.record.folder} has had its night. Choose another name.")
+    try:
+        for step in ("wait", *steps):
+            limit = dict(options.limit).get(step) or usual_limit(step, steps[0], facts["spent_seconds"])
+            if not large.take(step, limit):
+                failed.append(step)
+                if step in ("wait", *LOADING_STEPS):
+                    break
+    except KeyboardInterrupt:
+        sys.exit(f"Stopped. The record so far is in {large.record.folder}.")
+    if failed:
+        sys.exit(f"These steps failed: {', '.join(failed)}. See {large.record.folder}.")
+    print(f"{time.strftime('%H:%M:%S')} Done. The record is in {large.record.folder}.")
+
+
+class LargeRun:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.cluster = LargeCluster(options.config, options.work / options.name, options.set)
+        self.record = LargeRecord.open(options)
+        self.system, self.facts = self.cluster.system, self.record.facts
+        self.data = LargeData(self.cluster, self.record)
+        if options.note:
+            self.record.add(note=options.note)
+
+    def take(self, step: str, limit_seconds: float) -> bool:
+        """Tells whether the step succeeded."""
+        work = {
+            "wait": self.await_cluster,
+            "generate": self.data.generate,
+            "split": self.data.split_off_last_day,
+            "load": self.data.load,
+            "night": self.run_night,
+            "census": self.count_killed,
+            "sample": self.draw_sample,
+            "triangle": self.run_triangle,
+        }[step]
+        with self.cluster.limited_to(limit_seconds):
+            succeeded = self.record.step(step, work)
+        self.record.add(spent_seconds=round(self.facts["spent_seconds"] + self.facts["step_seconds"][step], 1))
+        return succeeded
+
+    def await_cluster(self) -> None:
+        self.cluster.await_workers(self.options.least_workers)
+        if "out" not in self.facts:
+            self.record.add(machines=self.cluster.machines, cores=self.cluster.cores)
+
+    def run_night(self) -> None:
+        self.data.require_loaded()
+        nodes, loaders = self.cluster.nodes, self.record.recall("loading-nodes")
+        self.record.keep("night-nodes", sorted(nodes))
+        self.record.add(
+            cold=loaders and nodes.isdisjoint(loaders), settings=self.options.set + self.options.night_option
+        )
+        out = f"{webhdfs.ROOT}/bench/night-{time.strftime('%Y%m%d-%H%M%S')}"
+        with tempfile.TemporaryDirectory() as queries:
+            night_folder.write(Path(queries), varied.draw(self.facts["queries"], self.facts["query_seed"]))
+            self.record.add(started_epoch_seconds=time.time())
+            version = self.data.append_last_day()
+            self.record.add(append_seconds=self.clock(), out=out)
+            words = ("--out", out, "--version", version, *self.options.night_option)
+            self.await_night(self.system.start("night", queries, *words), version)
+
+    def clock(self) -> float:
+        return round(time.time() - float(self.facts["started_epoch_seconds"]), 1)
+
+    def await_night(self, process: Any, version: int) -> None:
+        ended, night = threading.Event(), None
+        with ThreadPoolExecutor() as beside:
+            following = beside.submit(self.follow, ended)
+            asking = self.options.watchlist and beside.submit(Analyst(self.system, version).ask_until, ended)
+            try:
+                night = self.system.finish(process)
+            finally:
+                ended.set()
+                self.record.add(seconds=self.clock())
+                following.result()
+                if night := night or self.read_night():
+                    self.record.add_night(night)
+                if asking:
+                    self.record.add(watchlist_beside=asking.result())
+
+    def follow(self, ended: threading.Event) -> None:
+        """Keeps the latest night.json and the night's progress, which are all that is left if the cluster is lost."""
+        with (self.record.folder / "progress.csv").open("w", buffering=1) as progress:
+            print("seconds,complete,failed", file=progress)
+            while not ended.wait(1):
+                if night := self.read_night():
+                    self.record.add_night(night)
+                    print(self.clock(), night["complete"], night["failed"], sep=",", file=progress)
+                    if 2 * night["complete"] >= self.facts["queries"] and "halfway_seconds" not in self.facts:
+                        self.record.add(halfway_seconds=self.clock())
+                        print(f"HALFWAY: {night['complete']} results are out after {self.clock()} s.")
+
+    def read_night(self) -> Any:
+        return self.cluster.files.read_json(f"{self.facts['out']}/night.json")
+
+    def count_killed(self) -> None:
+        """The machines whose supervisor is not the one that they had before the night."""
+        if not (before := self.record.recall("night-nodes")):
+            sys.exit("The run has had no night.")
+        self.record.add(machines_killed=len(set(before) - self.cluster.nodes_now()))
+
+    def draw_sample(self) -> None:
+        queries = (self.record.recall("night") or {}).get("queries", [])
+        rows = {query["name"]: query["result_rows"] for query in queries if query["status"] == "complete"}
+        if not rows:
+            sys.exit("The run has no complete result.")
+        digest = sample.draw(self.system, self.facts["out"], rows, self.record.folder / "sample")
+        self.record.add(results_digest=digest, results_bytes=self.cluster.files.size_bytes(self.facts["out"]))
+
+    def run_triangle(self) -> None:
+        self.data.require_loaded()
+        report = self.system.run("query", engine.QUERIES / "01-triangle.sql")
+        self.record.keep("triangle", report)
+        self.record.add(triangle={field: report[field] for field in TRIANGLE_FIELDS})

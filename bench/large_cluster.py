@@ -1,0 +1,79 @@
+"""The running cluster of a large run, as its file and `cluster status` show it."""
+
+import contextlib
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from cluster_file import ClusterFile
+from engine import Engine
+from webhdfs import WebHdfs
+
+PROBLEMS_SHOWN = 10
+
+
+class LargeCluster:
+    """Its gateways, its files and its figures are known once `await_workers` has returned."""
+
+    def __init__(self, config: Path, work: Path, settings: list[str]) -> None:
+        if not config.is_file():
+            sys.exit(f"There is no cluster's file at {config}.")
+        self.file = ClusterFile(config)
+        if self.file.entries.get("secure") != "false":
+            sys.exit(f"A large run uses HDFS without a password, so {config} must say `secure = false`.")
+        if "scratch" not in self.file.entries:
+            sys.exit(f"Give `scratch` a folder in {config}, on another disk than `data`: spills could fill that one.")
+        self.admin = Engine(["--config", config], work)
+        self.system = Engine([], work, settings)
+        self.files = WebHdfs([])
+        self.nodes: set[str] = set()
+        self.machines = self.cores = 0
+        self.latest_load_key = ""
+
+    @contextlib.contextmanager
+    def limited_to(self, seconds: float) -> Iterator[None]:
+        with self.admin.limited_to(seconds), self.system.limited_to(seconds):
+            yield
+
+    def await_workers(self, least: int | None) -> None:
+        """Waits for so many executors; without a number, for a whole cluster with one on every worker."""
+        status = self._await_status(least)
+        self.nodes = nodes_in(status)
+        self.machines = len(machines_with("executor", status))
+        port = self.file.namenode_web_port()
+        self.files = WebHdfs([f"{process['address']}:{port}" for process in processes("namenode", status)])
+        self.system.place = ["--connect", "sc://" + ",".join(url.removeprefix("sc://") for url in status["gateways"])]
+        gateway, *versions = self.system.shell(["CALL gateway()", "CALL versions()"])
+        self.cores = gateway["cores"] * self.machines // gateway["machines"]
+        if versions:
+            self.latest_load_key = max(versions, key=lambda version: version["version"]).get("key") or ""
+
+    def nodes_now(self) -> set[str]:
+        return nodes_in(self.admin.run("cluster", "status"))
+
+    def _await_status(self, least: int | None) -> Any:
+        obstacle = "It has not answered."
+        while not self.admin.is_late():
+            with contextlib.suppress(SystemExit):  # The log has the cause, and the next look may succeed.
+                status = self.admin.run("cluster", "status")
+                working, workers = (len(machines_with(role, status)) for role in ("executor", "worker"))
+                if status["ready" if least else "whole"] and working >= (least or workers):
+                    return status
+                obstacle = f"It has {working} of {least or workers} executors. {status['problems'][:PROBLEMS_SHOWN]}"
+            time.sleep(1)
+        sys.exit(f"The cluster was not ready in time. {obstacle} See {self.admin.log}.")
+
+
+def processes(role: str, status: dict[str, Any]) -> list[dict[str, Any]]:
+    return [process for process in status["processes"] if process["role"] == role]
+
+
+def machines_with(role: str, status: dict[str, Any]) -> set[str]:
+    return {process["machine"] for process in processes(role, status)}
+
+
+def nodes_in(status: dict[str, Any]) -> set[str]:
+    """A node that has been started again counts as another."""
+    return {f"{process['machine']} {process['pid']}" for process in processes("node", status)}

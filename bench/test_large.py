@@ -1,0 +1,77 @@
+"""The parts of a large run that need no cluster."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+import engine
+import large
+import monitor
+import usage
+
+GOOD_FILE = "machines = m[1-3]\nsecure = false\nscratch = scratch\n"
+
+
+def bench(*words):
+    return subprocess.run([sys.executable, engine.ROOT / "bench/run", *map(str, words)], capture_output=True, text=True)
+
+
+def test_steps_that_use_all_their_time_take_22_minutes():
+    spent = 0
+    for steps in (large.LOADING_STEPS, large.STEPS[len(large.LOADING_STEPS) :]):
+        for step in ("wait", *steps):
+            spent += large.usual_limit(step, steps[0], spent)
+    assert spent == 22 * 60
+
+
+def test_the_night_gets_what_loading_left_over_but_not_the_time_of_later_steps():
+    assert large.usual_limit("night", "night", spent_seconds=280) == 800
+    assert large.usual_limit("night", "night", spent_seconds=900) == 600
+
+
+@pytest.mark.parametrize(
+    ("text", "words", "complaint"),
+    [
+        (GOOD_FILE.replace("scratch = scratch", ""), [], "Give `scratch` a folder"),
+        (GOOD_FILE.replace("secure = false", ""), [], "secure = false"),
+        (GOOD_FILE, ["--limit", "nigth=5"], "must give positive seconds"),
+    ],
+)
+def test_a_bad_command_begins_no_run(tmp_path, text, words, complaint):
+    (tmp_path / "cluster.conf").write_text(text)
+    refused = bench("large", "trial", "--config", tmp_path / "cluster.conf", "--work", tmp_path, *words)
+    assert refused.returncode and complaint in refused.stderr
+    assert not (tmp_path / "trial").exists()
+
+
+@pytest.mark.parametrize(
+    ("event", "facts", "exit_code"),
+    [
+        ("halfway", {"step_seconds": {"night": None}}, 3),
+        ("halfway", {"step_seconds": {"night": None}, "halfway_seconds": 9}, 0),
+        ("halfway", {"step_seconds": {"night": 12}, "halfway_seconds": 9}, 1),
+        ("halfway", {"step_seconds": {"wait": 60}, "failures": {"wait": "Too late."}}, 1),
+        ("night", {"step_seconds": {"night": 12}}, 0),
+        ("night", {"step_seconds": {"night": 12}, "failures": {"night": "Too late."}}, 1),
+    ],
+)
+def test_await_tells_what_has_happened_from_what_cannot_and_what_still_may(tmp_path, event, facts, exit_code):
+    (tmp_path / "record.json").write_text(json.dumps({"complete": 1, "queries": 2, "failures": {}} | facts))
+    waited = bench("await", tmp_path, event, "--seconds", 0.4)
+    assert waited.returncode == exit_code and "Traceback" not in waited.stderr
+
+
+def test_usage_covers_only_the_night_and_shows_when_a_worker_fell_silent(tmp_path):
+    columns = ("time", "seconds", "cores", *monitor.COUNTERS, *monitor.LEVELS)
+    for machine, last in {"steady": 200, "lost": 100}.items():
+        lines = [dict.fromkeys(columns, 10) | {"time": time, "cores": 2} for time in range(10, last + 1, 10)]
+        rows = [columns, *(map(str, line.values()) for line in lines), ("110", "1")]
+        (tmp_path / machine).mkdir()
+        (tmp_path / machine / monitor.FILE).write_text("\n".join(",".join(row) for row in rows))
+
+    figures = usage.summarise(tmp_path, start=55, end=155, queries=1)
+    assert figures["cpu_seconds"]["executor"] == 100 + 45
+    assert figures["busy_fraction"] == pytest.approx(145 / 400, abs=0.001)
+    assert figures["workers_lost_at_seconds"] == [45]
