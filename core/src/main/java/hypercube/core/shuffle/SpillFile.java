@@ -105,7 +105,7 @@ public final class SpillFile implements AutoCloseable {
 
     private UncheckedIOException failed(String verb, IOException cause) {
         return new UncheckedIOException(
-                "Cannot %s %s, which holds rows that do not fit in memory: %s"
+                "Cannot %s %s, which holds a cell or other rows too large for memory: %s"
                         .formatted(verb, path, cause.getMessage()),
                 cause);
     }
