@@ -25,3 +25,28 @@ A successor changes nothing before a majority has promised it a higher epoch. Tw
 - **Safe mode.** The question writes nothing, so a leader in safe mode can be read again. `catchUp` does nothing on our HDFS, which also saves each query a journalled write. It stays for other HDFSs and for local disks.
 - **Upgrades.** Nothing on disk or on the wire changes. A new gateway trusts an old NameNode, so the NameNodes' machines are restarted first.
 - A subclass of `NameNode` needs its own `@Metrics`, or it dies with a `NullPointerException` as it starts.
+
+## What it costs
+
+Calls a second, with the client, both NameNodes and three journals in one process on four cores. Each figure is a run of 2 s, with and without the check in turn, after a round to warm up. A fault run shared the cores, so the figures are rough. No night was timed.
+
+| Calls | Clients | HDFS's own | Confirmed |
+|---|---|---|---|
+| Reads | 1 | 1,669, 3,050, 1,418 | 541, 474, 712 |
+| Reads | 16 | 12,568, 6,579, 10,576 | 5,280, 5,100, 4,427 |
+| Writes | 1 | 187, 361, 283 | 170, 231, 211 |
+| Writes | 16 | 2,758, 2,916, 2,016 | 2,175, 2,392, 1,705 |
+
+That is about a millisecond a call. If a large cluster's NameNode ever limits a night, this is the price to weigh against a lease.
+
+## Finding it with faults
+
+`faults/run deposed` resets calls to both NameNodes at random. A busy NameNode dies at its first write, so the window is widest in safe mode.
+
+| Build | Run | Stale lists of versions |
+|---|---|---|
+| `db1bdbe5` | Safe mode, with two listers that left a gateway once it failed | 0: they ended at the gateway that could not reach the deposed NameNode |
+| `db1bdbe5` | Safe mode, with three listers that stay at each gateway | 10 |
+| The fix, with the confirmation taken out and `catchUp` put back | The same | 3 |
+| The fix | The same | 0 |
+| The fix | All four kinds, on a secure cluster | 0 |
