@@ -21,4 +21,13 @@ public record KeyColumns(int[] columns, List<ValueKind> kinds) {
         }
         return values;
     }
+
+    public boolean equal(RowBatch left, int leftRow, RowBatch right, int rightRow) {
+        boolean equal = true;
+        for (int key = 0; equal && key < columns.length; key++) {
+            int column = columns[key];
+            equal = ValueOrder.equal(kinds.get(key), left.values(column), leftRow, right.values(column), rightRow);
+        }
+        return equal;
+    }
 }

@@ -1,10 +1,12 @@
 package hypercube.core.vector.spill;
 
+import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.BatchColumn;
 import hypercube.core.vector.ColumnSource;
 import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.ValueKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -67,6 +69,12 @@ public final class RowBuffer {
             full |= column.isFull();
         }
         return full;
+    }
+
+    /** All the rows, which must be few enough for one batch. */
+    public RowBatch toBatch() {
+        return RowBatch.of(
+                size, Arrays.stream(columns).map(ColumnBuffer::toColumn).toArray(WordColumn[]::new));
     }
 
     /** These rows, of which no value is read yet. The array is kept. */

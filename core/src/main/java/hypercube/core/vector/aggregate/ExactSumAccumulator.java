@@ -1,0 +1,67 @@
+package hypercube.core.vector.aggregate;
+
+import hypercube.core.tile.WordColumn;
+import hypercube.core.vector.RowBatch;
+import hypercube.core.vector.ValueKind;
+import hypercube.core.vector.spill.ColumnBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/** Sums each group's integers or decimals. A sum of integers overflows as soon as any of its running totals does. */
+final class ExactSumAccumulator implements Accumulator {
+    private static final byte HAS_VALUE = 1;
+    private static final byte HAS_OVERFLOWED_PART = 2;
+
+    private final Aggregate.ExactSum sum;
+    private final ExactTotals totals;
+    private final byte flagOfNull;
+    private byte[] flags = {};
+
+    ExactSumAccumulator(Aggregate.ExactSum sum) {
+        this.sum = sum;
+        this.totals = new ExactTotals(sum.range());
+        this.flagOfNull = sum.range() instanceof SumRange.Digits digits && digits.ofSums() ? HAS_OVERFLOWED_PART : 0;
+    }
+
+    @Override
+    public void grow(int capacity) {
+        totals.grow(capacity);
+        flags = Arrays.copyOf(flags, capacity);
+    }
+
+    @Override
+    public void add(RowBatch batch, int[] groups) {
+        WordColumn values = batch.values(sum.column());
+        for (int row = 0; row < batch.size(); row++) {
+            totals.add(groups[row], values, row);
+            flags[groups[row]] |= values.isNull(row) ? flagOfNull : HAS_VALUE;
+        }
+    }
+
+    @Override
+    public List<WordColumn> results(int first, int count) {
+        var results = new ColumnBuffer(ValueKind.WIDE_DECIMAL);
+        results.makeRoom(count);
+        for (int group = first; group < first + count; group++) {
+            if (totals.hasCarried(group) && sum.range() instanceof SumRange.Word word) {
+                word.overflowed();
+            }
+            if (flags[group] == HAS_VALUE || flags[group] == 0 && sum.zeroIfEmpty()) {
+                totals.write(group, results);
+            } else {
+                results.addNull();
+            }
+        }
+        return List.of(results.toColumn());
+    }
+
+    @Override
+    public int bytesPerGroup() {
+        return Long.BYTES + 1;
+    }
+
+    @Override
+    public long wideBytes() {
+        return totals.carryBytes();
+    }
+}

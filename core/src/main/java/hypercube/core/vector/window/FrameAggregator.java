@@ -1,0 +1,42 @@
+package hypercube.core.vector.window;
+
+import hypercube.core.tile.WordColumn;
+import hypercube.core.vector.aggregate.Aggregate;
+import java.util.List;
+
+/** Computes an aggregate over frame after frame. Their starts never move back, and neither do their ends. */
+interface FrameAggregator {
+
+    /** Each frame begins at its start, and stops before its end, which is not below its start. */
+    List<WordColumn> aggregate(long[] starts, long[] ends);
+
+    static FrameAggregator of(Aggregate aggregate, RetainedRows rows) {
+        if (aggregate instanceof Aggregate.Count count) {
+            return count.column() == Aggregate.Count.ROWS
+                    ? FrameAggregator::lengths
+                    : new SlidingCount(rows, count.column());
+        } else if (aggregate instanceof Aggregate.ExactSum sum) {
+            return new SlidingExactSum(sum, rows);
+        } else if (aggregate instanceof Aggregate.FloatingSum sum) {
+            return new SlidingFloatingTotal(sum, new ColumnCursor(rows, sum.column()));
+        } else if (aggregate instanceof Aggregate.Variance variance) {
+            return new SlidingFloatingTotal(variance, new ColumnCursor(rows, variance.column()));
+        } else if (aggregate instanceof Aggregate.Extreme extreme) {
+            return new SlidingExtreme(rows, extreme.column(), extreme.greatest(), null);
+        } else if (aggregate instanceof Aggregate.ExtremeBy extreme) {
+            var companion = new ColumnCursor(rows, extreme.column());
+            return new SlidingExtreme(rows, extreme.ordering(), extreme.greatest(), companion);
+        } else if (aggregate instanceof Aggregate.NthValue value) {
+            return new SlidingNthValue(value, rows);
+        }
+        throw new IllegalArgumentException("A window cannot compute " + aggregate);
+    }
+
+    private static List<WordColumn> lengths(long[] starts, long[] ends) {
+        long[] lengths = new long[starts.length];
+        for (int i = 0; i < lengths.length; i++) {
+            lengths[i] = ends[i] - starts[i];
+        }
+        return List.of(new WordColumn(lengths, null, null));
+    }
+}

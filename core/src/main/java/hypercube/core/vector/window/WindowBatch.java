@@ -1,0 +1,11 @@
+package hypercube.core.vector.window;
+
+import hypercube.core.vector.RowBatch;
+
+/** The rows for which a window's functions are being computed, and their places among all the rows. */
+record WindowBatch(RowBatch rows, long firstRow, RowRanges partitions, RowRanges peers) {
+
+    int size() {
+        return rows.size();
+    }
+}
