@@ -17,7 +17,7 @@ changed only a method's body in Catalyst 4.3.0, or that lies in Spark's core or 
 | Case | 4.1.4 gave | Right | Fix |
 |---|---|---|---|
 | `NATURAL JOIN` of `ID` with `id` | 4 rows | 2 | `MatchNaturalJoinColumns` |
-| A filter inferred from a collated equality (57727) | No row | 1 | `HideCollatedEqualities` |
+| A filter inferred from a collated equality (57727) | No row | 1 | `HideMisleadingEqualities` |
 | A cache whose empty partition is filled twice (57547) | No rows | 5 | `HideRowCountOfCache` |
 | An estimate taken for a stage's upper bound (57956) | 29 rows under `LIMIT 7` | 7 | Two adaptive rules are off. `HideRowCountOfOffset` had mended the OFFSET alone, and is gone |
 | A window partition of 2^32 + 5 rows | 5 rows, going by its source. Our one run was stopped unfinished after 15 minutes | An error | `LimitWindowPartitions` |
@@ -50,8 +50,9 @@ changed only a method's body in Catalyst 4.3.0, or that lies in Spark's core or 
 | `acosh` near 1 | Differs in the 11th digit | Rounding |
 | `reverse` of a BINARY | Reverses it as text | In 4.1 the function takes only text and arrays |
 
-One more is wrong in 4.3.0 too, and is left: `a = b AND CAST(a AS STRING) = '0.0'` loses the row `(0.0, -0.0)`. Hiding the equalities of doubles, as we hide
-collated ones, would cost every join on amounts its inferred filters.
+One more is wrong in 4.3.0 too: `a = b AND CAST(a AS STRING) = '0.0'` loses the row `(0.0, -0.0)`. Hiding the equalities of doubles, as we hide
+collated ones, would cost every join on amounts its inferred filters. So they are hidden only in a query that has a function which can tell
+the zeros apart. `timestamp_seconds(1e18)` saturates in both releases, and now fails here.
 
 ## An error here, and an answer in 4.3.0
 
@@ -64,7 +65,7 @@ folds to false; `raise_error` pushed below a join; `nullif`, `BETWEEN` or a wind
 Constants propagated under a collation; `NOT IN` under a collation, and beside an anti join on one broadcast; common subexpressions under AND and IF (58211, 59579);
 `mode` of BINARY; `from_csv` pruned; `format_number`; the type of `nullif`; `NATURAL JOIN` with a repeated column; a recursion that selects one column twice;
 an outer `t.*`; aliases under `explode` (48091); a nested WITH under a union (56921); NULL accumulators of `aggregate`; `width_bucket`; `coalesce`; map look-ups of -0.0 and NaN;
-`date_trunc`; `avg` of widened decimals; `timestamp_seconds(1e18)`, which saturates in both. Spark 4.1.4 itself mends `regexp_instr` and the zeros of the array set functions.
+`date_trunc`; `avg` of widened decimals. Spark 4.1.4 itself mends `regexp_instr` and the zeros of the array set functions.
 
 ## Not tried
 

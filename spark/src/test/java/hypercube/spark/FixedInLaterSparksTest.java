@@ -39,6 +39,8 @@ class FixedInLaterSparksTest {
             2;        SELECT count(*) FROM t WHERE small = capital AND ascii(small) = 97
             4;        SELECT count(*) FROM t a, t b WHERE a.small = b.capital AND ascii(a.small) = 97
             2;        SELECT count(*) FROM t a, t b, t c WHERE a.small = b.capital AND b.id = c.id AND c.id = a.id AND ascii(a.small) = 97
+            2;        SELECT count(*) FROM t a, t b WHERE a.zero = b.zero AND string(a.zero) = '0.0'
+            1;        SELECT count(*) FROM t WHERE zero = 0 AND string(zero) = '-0.0'
             0;        SELECT count(*) FROM t WHERE zero NOT IN (SELECT nullif(zero, 1) FROM t WHERE id = 1)
             [4, 5];   SELECT zip_with(pair, array(3), (l, r) -> if(l > r, filter(sequence(1, 5), y -> y > l), filter(sequence(1, 5), y -> y > r)))[0] FROM t WHERE id = 1
             [NULL];   SELECT aggregate(pair, array(1), (all, x) -> array(nullif(x, 5))) FROM t WHERE id = 1
@@ -70,6 +72,7 @@ class FixedInLaterSparksTest {
             INVALID_ARRAY_INDEX;       SELECT array(id, id)[5] FROM t
             INVALID_INLINE_TABLE;      VALUES (floor(1e30)), (1)
             Half of a surrogate pair;  SELECT to_json(parse_json(chr(34) || chr(92) || 'uDC00' || chr(34))) FROM t
+            No timestamp lies;         SELECT unix_micros(timestamp_seconds(1e18 * id)) FROM t
             CAST_OVERFLOW;             SELECT ceil(1e30 * id) FROM t
             CAST_OVERFLOW;             SELECT floor(sqrt(-id)) FROM t
             UTF8_BINARY or UTF8_LCASE; SELECT approx_top_k(note COLLATE UNICODE_CI) FROM t GROUP BY id

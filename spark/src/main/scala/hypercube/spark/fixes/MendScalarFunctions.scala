@@ -5,7 +5,7 @@ import org.apache.spark.sql.catalyst.expressions.objects.StaticInvoke
 import org.apache.spark.sql.catalyst.expressions.variant.ParseJson
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan
 import org.apache.spark.sql.catalyst.rules.Rule
-import org.apache.spark.sql.types.{ArrayType, DoubleType, LongType, VariantType}
+import org.apache.spark.sql.types.{ArrayType, DoubleType, FloatType, LongType, VariantType}
 
 /** Mends the scalar functions that Spark gets wrong for some arguments. */
 private object MendScalarFunctions extends Rule[LogicalPlan] {
@@ -39,6 +39,9 @@ private object MendScalarFunctions extends Rule[LogicalPlan] {
     // Spark gives the nearest BIGINT for a number that is beyond them all, and 0 for NaN. A cast fails in ANSI mode.
     case Ceil(number) if number.dataType == DoubleType => Cast(invoke(classOf[Math], "ceil", number), LongType)
     case Floor(number) if number.dataType == DoubleType => Cast(invoke(classOf[Math], "floor", number), LongType)
+    case SecondsToTimestamp(seconds) if seconds.dataType == DoubleType || seconds.dataType == FloatType =>
+      val number = if (seconds.dataType == DoubleType) seconds else Cast(seconds, DoubleType)
+      SecondsToTimestamp(prepared(number, "withinTimestamps"))
 
     case parse @ (_: ParseJson | _: JsonToStructs) if parse.dataType == VariantType =>
       parse.mapChildren(prepared(_, "spoiledIfHalfACharacter"))

@@ -22,6 +22,12 @@ object MendedFunctions {
   /** A position that can be negated and incremented. One that had to be changed is still too far for any array. */
   def negatable(position: Int): Int = position.max(Int.MinValue + 2)
 
+  /** Fails as whole seconds do, where Spark would give the nearest timestamp. NaN and infinities go on to give NULL. */
+  def withinTimestamps(seconds: Double): Double =
+    if (seconds.isFinite && (seconds * 1e6).abs > Long.MaxValue.toDouble)
+      throw new ArithmeticException(s"No timestamp lies $seconds seconds from 1970.")
+    else seconds
+
   /** JSON that has half of a surrogate pair becomes malformed, with the cause at its start. Spark would read a `?`. */
   def spoiledIfHalfACharacter(json: UTF8String): UTF8String =
     if (json.contains(UnicodeEscape) && JsonEscape.findAllMatchIn(json.toString).exists(_.group(1) != null))

@@ -49,7 +49,7 @@ class SparkFixesExtension extends (SparkSessionExtensions => Unit) {
     extensions.injectHintResolutionRule(_ => MendValuesLists.Defer)
     extensions.injectResolutionRule(_ => MendValuesLists)
     NullableAccumulator.functions.foreach(extensions.injectFunction)
-    Seq(HideCollatedEqualities, KeepCapturedVariablesApart, MendAggregates, MendScalarFunctions)
+    Seq(HideMisleadingEqualities, KeepCapturedVariablesApart, MendAggregates, MendScalarFunctions)
       .foreach(rule => extensions.injectPlanNormalizationRule(_ => rule))
     extensions.injectPreCBORule(_ => KeepTextSubqueriesApart)
     extensions.injectPlannerStrategy(new NormaliseKeysOfNotIn(_))
