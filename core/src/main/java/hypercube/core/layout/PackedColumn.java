@@ -4,6 +4,7 @@ import hypercube.core.layout.PackedWords.CodeRange;
 import hypercube.core.tile.RangeFilter;
 import hypercube.core.tile.RowSets;
 import hypercube.core.tile.WordColumn;
+import hypercube.core.vector.ColumnSource;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * <p>Rows that have the same <i>entry</i> have the same value, so a filter need be evaluated only once for each entry.
  * The entries are the runs or the words' codes, whichever are fewer, and then one for null.
  */
-public final class PackedColumn {
+public final class PackedColumn implements ColumnSource {
     /** With fewer of 64 rows left than this, a filter visits only those. */
     private static final int SPARSE_ROWS = 24;
 
@@ -87,6 +88,7 @@ public final class PackedColumn {
     }
 
     /** The result shares nothing with this column, and may outlive the layout. */
+    @Override
     public WordColumn gather(int[] rows, int from, int count) {
         long[] gathered = new long[count];
         for (int i = 0; i < count; i++) {

@@ -64,6 +64,14 @@ final class ColumnPacker(types: Seq[DataType], capacity: Int) {
   }
 
   def result(): ColumnarRows = new ColumnarRows(size, builders.map(_.build()))
+
+  /** The result, after which it is empty again. That spares it generating its code anew. */
+  def drain(): ColumnarRows = {
+    val rows = result()
+    builders.mapInPlace(_ => new WordColumnBuilder(capacity))
+    size = 0
+    rows
+  }
 }
 
 object ColumnPacker {
@@ -95,7 +103,7 @@ object ColumnPacker {
       packer.result()
     }
 
-  private[codegen] def stored(dataType: DataType): DataType = dataType match {
+  private[spark] def stored(dataType: DataType): DataType = dataType match {
     case custom: UserDefinedType[_] => stored(custom.sqlType)
     case other => other
   }

@@ -14,7 +14,7 @@ import org.apache.spark.unsafe.Platform
 import org.apache.spark.unsafe.types._
 
 /** Shows the core's columns to Spark's expressions as a row, without copying them. */
-sealed abstract class ColumnRow extends InternalRow {
+abstract class ColumnRow extends InternalRow {
   protected def column(ordinal: Int): WordColumn
   protected def row(ordinal: Int): Int
 

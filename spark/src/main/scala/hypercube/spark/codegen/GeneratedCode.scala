@@ -25,6 +25,15 @@ object GeneratedCode {
     projection
   }
 
+  /** A row with this one value, which need not be deterministic. No repeated part of it is computed ahead. */
+  def value(expression: Expression, partition: Int): UnsafeProjection = {
+    val values = Seq(reusable(expression))
+    val projection = Try(GenerateUnsafeProjection.generate(values, subexpressionEliminationEnabled = false))
+      .getOrElse(InterpretedUnsafeProjection.createProjection(values))
+    projection.initialize(partition)
+    projection
+  }
+
   /** A batch's queries differ in their constants. Kept out of the code, those cost no executor a new compilation. */
   private def reusable(expression: Expression): Expression =
     expression.freshCopyIfContainsStatefulExpression().transformUp {

@@ -1,0 +1,118 @@
+package hypercube.spark.vector
+
+import scala.jdk.CollectionConverters._
+
+import hypercube.core.tile.{ColumnarRows, WordColumn}
+import hypercube.core.vector.{BatchColumn, ColumnSource, RowBatch, ValueKind}
+import hypercube.core.vector.expression.WideDecimals
+import hypercube.core.vector.keys.ValueOrder
+import hypercube.spark.codegen.{ColumnPacker, ColumnRow, GeneratedCode}
+import org.apache.spark.sql.catalyst.InternalRow
+import org.apache.spark.sql.catalyst.expressions.{BoundReference, UnsafeRow}
+import org.apache.spark.sql.types.{DataType, Decimal}
+import org.apache.spark.unsafe.Platform
+
+/**
+ * Converts between batches, Spark's rows, and columns as tiles and shards store them. Stored columns differ from a
+ * batch's only in their wide decimals, each of which they keep as a row of one field.
+ */
+object Batches {
+
+  /** A shard's or a tile's column, as a batch may refer to it. */
+  def source(stored: ColumnSource, dataType: DataType): ColumnSource =
+    if (isWide(dataType)) (rows, from, count) => unwrapped(stored.gather(rows, from, count)) else stored
+
+  /** A column that a [[ColumnPacker]] has made, as a batch holds it. */
+  def fromStored(stored: WordColumn, dataType: DataType): WordColumn =
+    if (isWide(dataType)) unwrapped(stored) else stored
+
+  /** No value is copied until it is read. The rows' masks and weights are ignored. */
+  def fromColumnar(rows: ColumnarRows, types: Seq[DataType]): Iterator[RowBatch] = {
+    val sources = types.zip(rows.columns).map { case (dataType, column) =>
+      source(new ColumnSource.Flat(column), dataType)
+    }
+    Iterator.range(0, rows.size, RowBatch.MOST_ROWS).map { first =>
+      val numbers = Array.range(first, math.min(rows.size, first + RowBatch.MOST_ROWS))
+      new RowBatch(numbers.length, java.util.List.copyOf(sources.map(new BatchColumn(_, numbers)).asJava))
+    }
+  }
+
+  def fromRows(rows: Iterator[InternalRow], types: Seq[DataType]): Iterator[RowBatch] = {
+    val packer = new ColumnPacker(types, RowBatch.MOST_ROWS)
+    Iterator.continually(rows).takeWhile(_.hasNext).map { _ =>
+      var size = 0
+      while (size < RowBatch.MOST_ROWS && !packer.isHeapFull && rows.hasNext) {
+        packer.add(rows.next())
+        size += 1
+      }
+      RowBatch.of(size, packer.drain().columns.toSeq.lazyZip(types).map(fromStored): _*)
+    }
+  }
+
+  /** The result has heaps of its own, with nothing in them but its values. */
+  def toColumnar(batch: RowBatch, types: Seq[DataType]): ColumnarRows = {
+    val columns = types.zipWithIndex.map { case (dataType, ordinal) =>
+      val values = batch.values(ordinal)
+      if (isWide(dataType)) wrapped(RowBatch.of(batch.size, values), dataType)
+      else if (values.heap == null) values
+      else values.gather(Array.range(0, batch.size), batch.size)
+    }
+    new ColumnarRows(batch.size, columns.toArray)
+  }
+
+  /** As with Spark's own operators, each row is overwritten by the next. */
+  def toRows(batches: Iterator[RowBatch], types: Seq[DataType]): Iterator[UnsafeRow] = {
+    val columns = types.zipWithIndex.map { case (dataType, at) => BoundReference(at, dataType, nullable = true) }
+    val toUnsafe = GeneratedCode.projection(columns)
+    batches.flatMap(new BatchRowView(_).all).map(toUnsafe(_))
+  }
+
+  private def isWide(dataType: DataType): Boolean = ValueKinds.of(dataType) == ValueKind.WIDE_DECIMAL
+
+  private def wrapped(decimals: RowBatch, dataType: DataType): WordColumn = {
+    val packer = new ColumnPacker(Seq(dataType), decimals.size)
+    new BatchRowView(decimals).all.foreach(packer.add)
+    packer.result().columns()(0)
+  }
+
+  /** The field of such a row says where in the row the bytes of the unscaled value lie. */
+  private def unwrapped(stored: WordColumn): WordColumn = {
+    val locations = new Array[Long](stored.words.length)
+    val wrapper = new UnsafeRow(1)
+    for (row <- locations.indices) if (!stored.isNull(row)) {
+      wrapper.pointTo(stored.heap, Platform.BYTE_ARRAY_OFFSET.toLong + stored.offset(row), stored.length(row))
+      locations(row) = wrapper.getLong(0) + WordColumn.locate(stored.offset(row), 0)
+    }
+    WideDecimals.inWordsIfPossible(new WordColumn(locations, stored.nulls, stored.heap))
+  }
+}
+
+/** Shows one row of a batch at a time to Spark's expressions. It reads all the batch's columns. */
+final class BatchRowView(batch: RowBatch) extends ColumnRow {
+  private val columns = Array.tabulate(batch.columns.size)(batch.values)
+  private var current = 0
+
+  def at(row: Int): BatchRowView = {
+    current = row
+    this
+  }
+
+  /** This view, at each row in turn. */
+  def all: Iterator[InternalRow] = Iterator.tabulate(batch.size)(at)
+
+  override def numFields: Int = columns.length
+  override protected def column(ordinal: Int): WordColumn = columns(ordinal)
+  override protected def row(ordinal: Int): Int = current
+
+  override def getDecimal(ordinal: Int, precision: Int, scale: Int): Decimal = {
+    val values = columns(ordinal)
+    if (precision <= Decimal.MAX_LONG_DIGITS) super.getDecimal(ordinal, precision, scale)
+    else if (values.heap == null)
+      Decimal(java.math.BigDecimal.valueOf(values.words()(current), scale), precision, scale)
+    else Decimal(new java.math.BigDecimal(ValueOrder.unscaled(values, current), scale), precision, scale)
+  }
+
+  override def get(ordinal: Int, dataType: DataType): AnyRef =
+    if (ValueKinds.of(dataType) != ValueKind.WIDE_DECIMAL) super.get(ordinal, dataType)
+    else InternalRow.getAccessor(dataType)(this, ordinal).asInstanceOf[AnyRef]
+}
