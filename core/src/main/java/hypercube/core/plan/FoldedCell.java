@@ -9,9 +9,6 @@ import java.util.stream.IntStream;
 
 /** Points of a folded dimension that go to one cell, and the tiles that they need between them. */
 final class FoldedCell {
-    /** A large grid has so few light cells that packing them would change nothing. */
-    private static final double WORTH_PACKING = 0.95;
-
     private final List<Integer> points = new ArrayList<>();
     private TileSet tiles = new TileSet(new int[0]);
 
@@ -52,7 +49,7 @@ final class FoldedCell {
                 packed.add(next);
             }
         }
-        return packed.size() <= WORTH_PACKING * foldedCells.size() ? packed : List.copyOf(foldedCells);
+        return packed;
     }
 
     static int mostPoints(Collection<FoldedCell> foldedCells) {

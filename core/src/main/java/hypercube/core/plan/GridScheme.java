@@ -9,12 +9,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** A grid before its shares are chosen: its dimensions, and which atoms travel together. A fold's dimension is first. */
 final class GridScheme {
     private static final int MAX_FOLD_POINTS = 70_000;
+    /** If packing its light cells leaves a fold more of its cells than this, only a tight scheme packs them. */
+    private static final double WORTH_PACKING = 0.95;
 
     /** A dimension that an atom is routed on, and for keys the column that it is routed by. */
     record DimensionUse(int dimension, int column) {}
@@ -36,11 +39,12 @@ final class GridScheme {
     private final List<GridDimension> dimensions;
     private final List<AtomGroup> atomGroups = new ArrayList<>();
     private final long core;
+    private final boolean isTight;
     private final Map<Integer, Folding> foldings = new HashMap<>();
 
     /** Every atom has a routing group of its own, as in the textbook. */
     static GridScheme separate(JoinQuery query, List<GridDimension> dimensions) {
-        var scheme = new GridScheme(query, dimensions, 0);
+        var scheme = new GridScheme(query, dimensions, 0, false);
         IntStream.range(0, query.size())
                 .forEach(atom -> scheme.atomGroups.add(new AtomGroup(1L << atom, scheme.uses(atom))));
         return scheme;
@@ -48,7 +52,7 @@ final class GridScheme {
 
     /** Atoms that are routed alike share a routing group. {@code core} is the symmetry's, or 0 if nothing is folded. */
     static GridScheme merged(JoinQuery query, List<GridDimension> dimensions, long core) {
-        var scheme = new GridScheme(query, dimensions, core);
+        var scheme = new GridScheme(query, dimensions, core, false);
         Map<List<Object>, AtomGroup> alike = new LinkedHashMap<>();
         for (int atom = 0; atom < query.size(); atom++) {
             var atomGroup = new AtomGroup(1L << atom, scheme.uses(atom));
@@ -61,10 +65,21 @@ final class GridScheme {
         return scheme;
     }
 
-    private GridScheme(JoinQuery query, List<GridDimension> dimensions, long core) {
+    private GridScheme(JoinQuery query, List<GridDimension> dimensions, long core, boolean isTight) {
         this.query = query;
         this.dimensions = dimensions;
         this.core = core;
+        this.isTight = isTight;
+    }
+
+    /** The same scheme with all its light cells packed, if just that may let a fold of this share fit the room. */
+    Optional<GridScheme> tightenedFor(int share, long room) {
+        if (core == 0 || isTight || cells(0, share) <= room || cells(0, share) * WORTH_PACKING > room) {
+            return Optional.empty();
+        }
+        var tight = new GridScheme(query, dimensions, core, true);
+        tight.atomGroups.addAll(atomGroups);
+        return Optional.of(tight);
     }
 
     List<GridDimension> dimensions() {
@@ -176,7 +191,9 @@ final class GridScheme {
             int[] counts = foldedCell.tileCounts(atomGroups.size(), owner);
             Arrays.setAll(mostTiles, atomGroup -> Math.max(mostTiles[atomGroup], counts[atomGroup]));
         }
-        List<FoldedCell> cells = FoldedCell.pack(alike.values(), mostTiles, owner);
+        List<FoldedCell> packed = FoldedCell.pack(alike.values(), mostTiles, owner);
+        List<FoldedCell> cells =
+                isTight || packed.size() <= WORTH_PACKING * alike.size() ? packed : List.copyOf(alike.values());
         var folding = new Folding(
                 cells.size(), new int[count], FoldedCell.mostPoints(cells), mostTiles, new double[atomGroups.size()]);
         for (int cell = 0; cell < cells.size(); cell++) {

@@ -54,7 +54,16 @@ final class ShareSearch {
     static ShareAssignment best(RelationStatistics statistics, GridScheme scheme, int cells) {
         int[] caps = new int[scheme.dimensions().size()];
         Arrays.fill(caps, cells);
-        return best(statistics, scheme, cells, caps);
+        ShareAssignment loose = best(statistics, scheme, cells, caps);
+        if (scheme.core() == 0) {
+            return loose;
+        }
+        int share = loose.shares()[0];
+        long room = cells / (loose.cells() / scheme.cells(0, share));
+        return scheme.tightenedFor(share + 1, room)
+                .map(tight -> best(statistics, tight, cells, caps))
+                .filter(tight -> tight.load() * TIE < loose.load())
+                .orElse(loose);
     }
 
     private ShareSearch(RelationStatistics statistics, GridScheme scheme, int cells, int[] caps) {
