@@ -5,10 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import hypercube.store.error.CodedException;
+import hypercube.gateway.client.SessionFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -16,9 +20,22 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Two gateways change one user at once. */
 class UserRegistryTest {
+    private static SparkSession spark;
+
     private UserRegistry here;
     private UserRegistry there;
     private String token;
+
+    /** The registry takes its settings for files from the process's Spark. */
+    @BeforeAll
+    static void startSpark(@TempDir Path home) {
+        spark = SessionFactory.embedded(home);
+    }
+
+    @AfterAll
+    static void stopSpark() {
+        spark.stop();
+    }
 
     @BeforeEach
     void addAnn(@TempDir Path folder) throws IOException {
