@@ -10,10 +10,11 @@ RUNS = {
     # This seed aims both faults at a query that is joining.
     "strike-one-core": f"strike --seed 12 --cores 1 --machines 4 --transfers 100000 --faults 2 --kinds kill_executor freeze_executor {UNCOUNTED}",
     "succession": "succession --machines 4 --transfers 100000",
+    "deposed": "deposed --seed 1 --machines 4 --transfers 100000 --faults 1 --kinds depose_namenode_in_safe_mode",
     "selftest": "selftest",
     "cancellation": "cancellation --short --machines 4 --transfers 300000",
 }
 # These cannot be made without root, network namespaces and nftables.
-NEED_NETWORK = {"ledger"}
+NEED_NETWORK = {"ledger", "deposed"}
 # By Automake's convention, a test that cannot run on this machine exits with this status.
 SKIPPED_STATUS = 77

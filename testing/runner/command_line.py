@@ -8,7 +8,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from runner import discovery, jobs, project
+from runner import discovery, jobs, project, quick_start
 from runner.execution import Outcome
 from runner.jobs import Declarations, Job
 from runner.scheduler import LAUNCHER, Scheduler
@@ -60,7 +60,8 @@ def choose(found: list[Job], patterns: list[str]) -> list[Job]:
 def record(outcomes: dict[str, Outcome], found: list[Job]) -> None:
     usage = jobs.read_usage(jobs.RECORDED_USAGE)
     usage |= {name: outcome.usage for name, outcome in outcomes.items() if not outcome.failures}
-    jobs.write_usage(jobs.RECORDED_USAGE, {job.name: usage[job.name] for job in found if job.name in usage})
+    current = {job.name for job in found}.union(filter(jobs.is_build_step, usage))
+    jobs.write_usage(jobs.RECORDED_USAGE, {name: usage[name] for name in usage if name in current})
 
 
 def summarise(outcomes: dict[str, Outcome]) -> int:
@@ -70,14 +71,15 @@ def summarise(outcomes: dict[str, Outcome]) -> int:
     failures = [f"FAILED {name}: {failure}" for name in sorted(outcomes) for failure in outcomes[name].failures]
     for failure in failures:
         print(failure.partition("\n")[0])
-    passed = sum(outcome.passed for name, outcome in outcomes.items() if name != LAUNCHER)
+    passed = sum(outcome.passed for name, outcome in outcomes.items() if not jobs.is_build_step(name))
     print(f"{passed} passed, {len(failures)} failed, {len(skips)} skipped")
     return 1 if failures else 0
 
 
 def build_and_test(options: argparse.Namespace) -> int:
     declarations, cores = Declarations.read(), os.sched_getaffinity(0)
-    scheduler = Scheduler(cores, options.memory, jobs.read_usage(jobs.RECORDED_USAGE))
+    # A job that shared its cores would be recorded as needing only half of them.
+    scheduler = Scheduler(cores, options.memory, jobs.read_usage(jobs.RECORDED_USAGE), shares_cores=not options.record)
     run = SuiteRun(scheduler)
     shutil.rmtree(jobs.RESULTS, ignore_errors=True)
     jobs.RESULTS.mkdir()
@@ -92,7 +94,7 @@ def build_and_test(options: argparse.Namespace) -> int:
             print(f"{scheduler.expected_seconds(job):4.0f} s {needs}  {job.name}")
         return 0
     run.say(f"Running {len(chosen)} of {len(found)} jobs on {len(cores)} cores and {options.memory:.0f} GiB.")
-    run.start(chosen)
+    run.start(quick_start.archive_jobs(chosen) + chosen)
     run.finish()
     usage = {name: outcome.usage for name, outcome in run.outcomes.items()}
     jobs.write_usage(jobs.RESULTS / "times.csv", usage)

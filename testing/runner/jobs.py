@@ -71,6 +71,10 @@ def matches(name: str, pattern: str) -> bool:
     return fnmatch.fnmatchcase(f"/{name}/", f"*/{pattern.strip('/')}/*")
 
 
+def is_build_step(name: str) -> bool:
+    return name.startswith("build/")
+
+
 def results_of(name: str) -> Path:
     return RESULTS / name
 

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
-from runner.jobs import Job, Usage
+from runner.jobs import Job, Usage, is_build_step
 
 LAUNCHER = "build/launcher"
 # A new job starts early, in case it is a long one.
@@ -23,7 +23,10 @@ class Placement:
 class Scheduler:
     """Starts the longest job first. A shorter one passes it only if that is not expected to delay it."""
 
-    def __init__(self, cores: Iterable[int], memory_gib: float, recorded: Mapping[str, Usage]) -> None:
+    def __init__(
+        self, cores: Iterable[int], memory_gib: float, recorded: Mapping[str, Usage], shares_cores: bool = True
+    ) -> None:
+        self._shares_cores = shares_cores
         self._cores = frozenset(cores)
         self._memory_gib = memory_gib
         self._recorded = recorded
@@ -31,7 +34,8 @@ class Scheduler:
         self._running: list[Placement] = []
 
     def add(self, jobs: Iterable[Job]) -> None:
-        self._waiting = sorted([*self._waiting, *jobs], key=lambda job: (-self.expected_seconds(job), -job.needs.cores))
+        self._waiting.extend(jobs)
+        self._waiting.sort(key=lambda job: (not is_build_step(job.name), -self.expected_seconds(job)))
 
     def expected_seconds(self, job: Job) -> float:
         seconds = self._recorded[job.name].seconds if job.name in self._recorded else UNRECORDED_SECONDS
@@ -71,7 +75,7 @@ class Scheduler:
         """The part of each of its cores that is kept for it."""
         used = self._recorded.get(job.name)
         is_light = used and used.cpu_seconds < LIGHT_LOAD * used.seconds * min(job.needs.cores, len(self._cores))
-        return 0.5 if is_light and job.needs.shares_cores else 1
+        return 0.5 if is_light and job.needs.shares_cores and self._shares_cores else 1
 
     def _delays(self, placement: Placement, blocked: Job) -> bool:
         return self._earliest_start(blocked, [*self._running, placement]) > self._earliest_start(blocked, self._running)

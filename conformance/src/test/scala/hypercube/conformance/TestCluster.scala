@@ -61,7 +61,7 @@ private object TestCluster {
 
   /** Three executors in processes of their own, with several cores each. */
   def withExecutors(settings: SparkConf): TestCluster = {
-    Files.createDirectories(Path.of(sys.env("SPARK_HOME"), "jars"))
+    Files.createDirectories(Path.of(sys.props("spark.test.home"), "jars"))
     new TestCluster(
       s"local-cluster[$ExecutorCount,$CoresPerExecutor,$HeapMib]",
       settings.clone
