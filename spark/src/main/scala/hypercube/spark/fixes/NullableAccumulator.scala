@@ -27,8 +27,11 @@ private object NullableAccumulator {
   def functions: Seq[(FunctionIdentifier, ExpressionInfo, FunctionBuilder)] = for {
     name <- Seq("aggregate", "reduce").map(FunctionIdentifier(_))
     description <- builtin.lookupFunction(name)
-    build <- builtin.lookupFunctionBuilder(name)
-  } yield (name, description, build.andThen(widened))
+  } yield (name, description, builderOf(name))
+
+  /** Looks up Spark's builder at each call, since `ValueLimitsExtension` may replace it after this is installed. */
+  private def builderOf(name: FunctionIdentifier): FunctionBuilder =
+    arguments => widened(builtin.lookupFunctionBuilder(name).get(arguments))
 
   private def widened(call: Expression): Expression = call match {
     case fold: ArrayAggregate if HypercubeSettings.areFixesEnabled(SQLConf.get) && forbidsNullParts(fold.zero) =>
