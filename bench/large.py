@@ -90,6 +90,7 @@ def run(options: argparse.Namespace) -> None:
         return
     if "night" in steps and "out" in facts:
         sys.exit(f"The run in {large.record.folder} has had its night. Choose another name.")
+    large.record.reopen(["wait", *steps])
     try:
         for step in ("wait", *steps):
             limit = dict(options.limit).get(step) or usual_limit(step, steps[0], facts["spent_seconds"])

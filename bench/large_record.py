@@ -88,6 +88,13 @@ class LargeRecord:
         self._note_step(name, round(time.monotonic() - start, 1), failure)
         return not failure
 
+    def reopen(self, steps: list[str]) -> None:
+        """Notes that these steps are about to be taken, so that their old failures no longer count."""
+        for name in steps:
+            if why := self.facts["failures"].get(name):
+                self.add(earlier_failures=[*self.facts.get("earlier_failures", []), f"{name}: {why}"])
+                self._note_step(name, None, UNFINISHED)
+
     def _note_step(self, name: str, seconds: float | None, failure: str | None) -> None:
         with self.lock:
             failures = {step: why for step, why in (self.facts["failures"] | {name: failure}).items() if why}

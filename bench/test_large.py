@@ -10,6 +10,7 @@ import engine
 import large
 import monitor
 import usage
+from large_record import LargeRecord
 
 GOOD_FILE = "machines = m[1-3]\nsecure = false\nscratch = scratch\n"
 
@@ -61,6 +62,16 @@ def test_await_tells_what_has_happened_from_what_cannot_and_what_still_may(tmp_p
     (tmp_path / "record.json").write_text(json.dumps({"complete": 1, "queries": 2, "failures": {}} | facts))
     waited = bench("await", tmp_path, event, "--seconds", 0.4)
     assert waited.returncode == exit_code and "Traceback" not in waited.stderr
+
+
+def test_await_is_not_told_of_a_failure_that_the_run_is_about_to_try_again(tmp_path):
+    record = LargeRecord(tmp_path, {"complete": 0, "queries": 2, "step_seconds": {}, "failures": {}})
+    assert not record.step("generate", lambda: sys.exit("Too late."))
+    assert bench("await", tmp_path, "halfway", "--seconds", 0.4).returncode == 1
+
+    record.reopen(["generate", "split"])
+    assert bench("await", tmp_path, "halfway", "--seconds", 0.4).returncode == 3
+    assert LargeRecord.at(tmp_path).facts["earlier_failures"] == ["generate: Too late."]
 
 
 def test_usage_covers_only_the_night_and_shows_when_a_worker_fell_silent(tmp_path):

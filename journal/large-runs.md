@@ -69,6 +69,7 @@ In a local rehearsal night.json counted 112 CPU seconds, and the monitors 115 ov
 
 A census after the night cannot tell a machine that was lost halfway from one that was lost too late, and the window is short: in that rehearsal half of the
 results were out after 87 s, and all after 107. So `await halfway` fails once the night has ended, and the record says when each worker's monitor fell silent.
+Another rehearsal took a failed step again, and `await` at once reported the old failure. A command now sets the failures of its steps aside when it begins.
 
 ## The full size on paper
 
