@@ -85,7 +85,7 @@ class LargeRecord:
         except (Exception, SystemExit) as cause:  # noqa: BLE001 - Whatever ended the step belongs in the record.
             failure = f"{type(cause).__name__}: {cause}".removeprefix("SystemExit: ")
             print(f"FAILED {name}: {failure}")
-        self._note_step(name, round(time.monotonic() - start, 1), failure)
+        self._note_step(name, round(time.monotonic() - start, 1), failure and failure.replace(f"{self.folder}/", ""))
         return not failure
 
     def reopen(self, steps: list[str]) -> None:
