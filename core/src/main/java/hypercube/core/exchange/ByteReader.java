@@ -1,5 +1,7 @@
 package hypercube.core.exchange;
 
+import java.util.Arrays;
+
 /** Reads what a {@link ByteWriter} wrote. */
 public final class ByteReader {
     private final byte[] bytes;
@@ -22,6 +24,20 @@ public final class ByteReader {
 
     public int smallNumber() {
         return (int) number();
+    }
+
+    public long signedNumber() {
+        long folded = number();
+        return folded >>> 1 ^ -(folded & 1);
+    }
+
+    public byte[] bytes(int count) {
+        position += count;
+        return Arrays.copyOfRange(bytes, position - count, position);
+    }
+
+    public boolean hasMore() {
+        return position < bytes.length;
     }
 
     public long word() {

@@ -10,8 +10,16 @@ public final class ByteWriter {
     static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int LONGEST_NUMBER_BYTES = 10;
 
-    private byte[] bytes = new byte[256];
+    private byte[] bytes;
     private int length;
+
+    public ByteWriter() {
+        this(256);
+    }
+
+    public ByteWriter(int expectedBytes) {
+        bytes = new byte[expectedBytes];
+    }
 
     /** Seven bits to a byte, so small numbers that are not negative are short. */
     public ByteWriter number(long value) {
@@ -21,6 +29,11 @@ public final class ByteWriter {
         }
         bytes[length++] = (byte) value;
         return this;
+    }
+
+    /** The sign goes into the lowest bit, so small negative numbers are short too. */
+    public ByteWriter signedNumber(long value) {
+        return number(value << 1 ^ value >> 63);
     }
 
     public void word(long value) {

@@ -1,91 +1,61 @@
 package hypercube.core.exchange;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import hypercube.core.exchange.PeerFrame.Kind;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 
 /**
- * One member's end of the all-to-all exchanges among a fixed group of executors.
+ * One member's end of the all-to-all exchanges among a fixed group of executors. Any thread may call it.
  *
- * <p>Each link has one message in flight. Whatever is posted meanwhile travels together in the next, so the more
- * operations run at once, the more of them share each message. That is all that a <i>wave</i> is, and no operation waits
- * for another at a barrier.
+ * <p>Parts travel over a {@link RelayGrid}, and a member that gets none is sent none. At the end of a step each member's
+ * tally goes up a tree, and the total comes down again. It says how many parts each member must receive, and the step ends
+ * there only once they have all come. So silence is never taken for an empty answer.
  *
- * <p>A step ends only when every member has said that it has no more to send, so silence is never taken for an empty
- * answer. Messages are numbered on each link. A repeated one is ignored, and a missing one breaks the exchange.
+ * <p>Operations share messages, and none waits for another at a barrier. Messages are numbered on each link. A repeated
+ * one is ignored, and a missing one breaks the exchange.
  */
 public final class PeerExchange {
-    private static final int MESSAGE_BYTES = 2 << 20;
-    private static final int MESSAGE_HEADER_BYTES = Integer.BYTES + Long.BYTES;
-    private static final int FRAME_HEADER_BYTES = 1 + Long.BYTES + 2 * Integer.BYTES;
-    private static final long MOST_QUEUED_BYTES = 64 << 20;
-    private static final int TRIES = 2;
-
-    /** What the exchange needs from the engine that it runs in. */
-    public interface Host {
-        /** Has the peer {@link #receive} the message. The result completes once it has, and fails in bounded time. */
-        CompletableFuture<?> send(int peer, byte[] message);
-
-        /** Hears what a member has {@link #announce announced}. It must not block. */
-        void hear(byte[] notice);
-    }
-
     /** One all-to-all exchange of an operation. */
     public record Step(long operation, int number) {}
-
-    private enum Kind {
-        PART,
-        LAST,
-        NOTICE
-    }
-
-    private record Frame(Kind kind, Step step, byte[] payload) {}
 
     /**
      * What a step has brought.
      *
      * @param parts in no particular order
-     * @param lasts the frame with which each member ended the step
+     * @param counts the sum of those with which the members ended the step
      */
-    public record Delivery(List<byte[]> parts, List<byte[]> lasts) {}
+    public record Delivery(List<byte[]> parts, byte[] counts) {}
 
-    private static final class Inbox {
-        final Delivery delivery = new Delivery(new ArrayList<>(), new ArrayList<>());
-        final CompletableFuture<Delivery> complete = new CompletableFuture<>();
+    /** A peer's latest message. A copy of it gets no receipt before it has been read, so the next cannot overtake it. */
+    private record Arrival(long number, CompletableFuture<Void> read) {}
 
-        /** Null unless the parts are diverted. */
-        Consumer<byte[]> taker;
-    }
-
-    private static final class Link {
-        final Queue<Frame> queue = new ArrayDeque<>();
-        boolean isSending;
-        long sent;
-        long received;
-    }
+    private static final Arrival NO_ARRIVAL = new Arrival(-1, null);
 
     private final int self;
-    private final Host host;
-    private final List<Link> links;
-    private final Map<Step, Inbox> inboxes = new HashMap<>();
+    private final RelayGrid grid;
+    private final ExchangeHost host;
+    private final RetryingSender sender;
+    private final OutgoingLinks links;
+    private final Map<Integer, Arrival> arrivals = new HashMap<>();
+    private final Map<Step, StepInbox> inboxes = new HashMap<>();
+    private final Map<Long, Long> sentBytes = new HashMap<>();
     private final Set<Long> abandoned = new HashSet<>();
     private final CompletableFuture<Void> broken = new CompletableFuture<>();
-    private long queuedBytes;
 
-    public PeerExchange(int self, int members, Host host) {
+    public PeerExchange(int self, RelayGrid grid, ExchangeHost host) {
         this.self = self;
+        this.grid = grid;
         this.host = host;
-        this.links = IntStream.range(0, members).mapToObj(peer -> new Link()).toList();
+        this.sender = new RetryingSender(self, grid, host);
+        this.links = new OutgoingLinks(self, grid, host, sender, this::countSent, this::close);
     }
 
     public int self() {
@@ -101,10 +71,29 @@ public final class PeerExchange {
         return broken.isDone();
     }
 
-    /** Adds to what the peer gets in this step. It waits while too much is queued for the network. */
-    public void post(int peer, Step step, byte[] part) {
-        awaitRoom();
-        send(peer, new Frame(Kind.PART, step, part));
+    /** What this member has put on the wire for the operation so far, with envelopes, repeats and what it has relayed. */
+    public synchronized long sentBytes(long operation) {
+        return sentBytes.getOrDefault(operation, 0L);
+    }
+
+    /** About what it takes on the wire to send so many bytes along every edge of a tree. */
+    public long treeBytes(int payloadBytes) {
+        return (grid.members() - 1L) * (host.envelopeBytes() + payloadBytes);
+    }
+
+    /** Adds to what the member gets in this step. It waits while too much is queued for the network. */
+    public void post(int member, Step step, byte[] part) {
+        try {
+            links.awaitRoom();
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("The executor is stopping");
+        }
+        inbox(step).ifPresent(inbox -> {
+            inbox.countPosted(member);
+            take(new PeerFrame(Kind.PART, self, member, step, part));
+            links.flush();
+        });
     }
 
     /**
@@ -112,186 +101,174 @@ public final class PeerExchange {
      * be held. The step's delivery then has none. It must be called before {@link #finish}, and the taker by any thread.
      */
     public void divert(Step step, Consumer<byte[]> taker) {
-        List<byte[]> early;
-        synchronized (this) {
-            if (broken.isDone() || abandoned.contains(step.operation())) {
-                return;
-            }
-            Inbox inbox = inboxes.computeIfAbsent(step, any -> new Inbox());
-            inbox.taker = taker;
-            early = List.copyOf(inbox.delivery.parts());
-            inbox.delivery.parts().clear();
-        }
-        early.forEach(taker);
+        inbox(step).ifPresent(inbox -> inbox.divert(taker));
     }
 
-    /** Ends this member's part in the step, and gives all that was sent to it once every member has done the same. */
-    public CompletableFuture<Delivery> finish(Step step, byte[] last) {
-        Inbox inbox;
-        synchronized (this) {
-            if (broken.isDone() || abandoned.contains(step.operation())) {
-                return CompletableFuture.failedFuture(new CancellationException("The operation has ended"));
-            }
-            inbox = inboxes.computeIfAbsent(step, any -> new Inbox());
+    /**
+     * Ends this member's part in the step, and gives all that was sent to it once every member has done the same.
+     *
+     * @param sum adds up counts, and sums of them, in any order
+     */
+    public CompletableFuture<Delivery> finish(Step step, byte[] counts, Function<List<byte[]>, byte[]> sum) {
+        StepInbox inbox = inbox(step).orElse(null);
+        if (inbox == null) {
+            return CompletableFuture.failedFuture(new CancellationException("The operation has ended"));
         }
-        toEveryMember(new Frame(Kind.LAST, step, last));
-        return inbox.complete;
+        inbox.delivery.thenRun(() -> forget(step));
+        links.releaseOwn(step);
+        inbox.addOwnTally(counts, sum).ifPresent(subtotal -> sendUp(step, inbox, subtotal));
+        links.flush();
+        return inbox.delivery;
     }
 
-    /** Tells every member, this one included. A member hears another's notices in the order in which they were given. */
-    public void announce(byte[] notice) {
-        toEveryMember(new Frame(Kind.NOTICE, new Step(0, 0), notice));
+    /** For a step that counts nothing. */
+    public CompletableFuture<Delivery> finish(Step step) {
+        return finish(step, new byte[0], counts -> new byte[0]);
+    }
+
+    /**
+     * Tells every member, this one included. A member hears another's notices in the order in which they were given.
+     *
+     * @param operation is charged with the bytes
+     */
+    public void announce(long operation, byte[] notice) {
+        take(new PeerFrame(Kind.NOTICE, self, self, new Step(operation, 0), notice));
     }
 
     /** Fails the operation's steps here, and discards whatever still arrives for it. */
     public void abandon(long operation, Throwable cause) {
-        List<Inbox> waiting;
+        List<StepInbox> waiting;
         synchronized (this) {
             abandoned.add(operation);
+            sentBytes.remove(operation);
             waiting = List.copyOf(inboxes.keySet()).stream()
                     .filter(step -> step.operation() == operation)
                     .map(inboxes::remove)
                     .toList();
         }
-        waiting.forEach(inbox -> inbox.complete.completeExceptionally(cause));
+        waiting.forEach(inbox -> inbox.delivery.completeExceptionally(cause));
     }
 
     /** Fails every step, now and later. */
     public void close(Throwable cause) {
         broken.completeExceptionally(cause);
-        List<Inbox> waiting;
+        sender.close();
+        links.close();
+        List<StepInbox> waiting;
         synchronized (this) {
             waiting = List.copyOf(inboxes.values());
             inboxes.clear();
-            links.forEach(link -> link.queue.clear());
-            notifyAll();
         }
-        waiting.forEach(inbox -> inbox.complete.completeExceptionally(cause));
+        waiting.forEach(inbox -> inbox.delivery.completeExceptionally(cause));
     }
 
-    /** Takes a message that a peer has sent. One thread at a time may call it. */
-    public void receive(byte[] message) {
-        var in = ByteBuffer.wrap(message);
-        int sender = in.getInt();
-        long number = in.getLong();
-        Link link = links.get(sender);
-        if (number > link.received) {
-            close(new IllegalStateException("Message %d from member %d is missing".formatted(link.received, sender)));
-        } else if (number == link.received) {
-            link.received++;
-            while (in.hasRemaining()) {
-                Kind kind = Kind.values()[in.get()];
-                var step = new Step(in.getLong(), in.getInt());
-                byte[] payload = new byte[in.getInt()];
-                in.get(payload);
-                deliver(new Frame(kind, step, payload));
-            }
+    /** Takes a message that a peer has sent. */
+    public CompletableFuture<MessageReceipt> receive(byte[] message) {
+        var in = new ByteReader(message);
+        int peer = in.smallNumber();
+        int receiver = in.smallNumber();
+        if (receiver != self) {
+            return sender.passOn(receiver, message);
         }
-    }
-
-    /** Each member begins with its successor, so that they do not all turn to the same peer at once. */
-    private void toEveryMember(Frame frame) {
-        for (int turn = 1; turn <= links.size(); turn++) {
-            send((self + turn) % links.size(), frame);
-        }
-    }
-
-    private void send(int peer, Frame frame) {
-        if (peer == self) {
-            deliver(frame);
-            return;
-        }
-        Link link = links.get(peer);
-        synchronized (this) {
-            if (broken.isDone()) {
-                return;
-            }
-            link.queue.add(frame);
-            queuedBytes += frame.payload().length;
-            if (link.isSending) {
-                return;
-            }
-            link.isSending = true;
-        }
-        sendNext(peer);
-    }
-
-    private void sendNext(int peer) {
-        Link link = links.get(peer);
-        List<Frame> frames = new ArrayList<>();
-        int bytes = MESSAGE_HEADER_BYTES;
-        long number;
-        synchronized (this) {
-            while (!link.queue.isEmpty() && bytes < MESSAGE_BYTES) {
-                Frame frame = link.queue.remove();
-                frames.add(frame);
-                bytes += FRAME_HEADER_BYTES + frame.payload().length;
-                queuedBytes -= frame.payload().length;
-            }
-            notifyAll();
-            link.isSending = !frames.isEmpty();
-            if (!link.isSending) {
-                return;
-            }
-            number = link.sent++;
-        }
-        var out = ByteBuffer.allocate(bytes).putInt(self).putLong(number);
-        for (Frame frame : frames) {
-            out.put((byte) frame.kind().ordinal());
-            out.putLong(frame.step().operation()).putInt(frame.step().number());
-            out.putInt(frame.payload().length).put(frame.payload());
-        }
-        transmit(peer, out.array(), TRIES);
-    }
-
-    private void transmit(int peer, byte[] message, int tries) {
-        host.send(peer, message).whenComplete((receipt, failure) -> {
-            if (failure == null) {
-                sendNext(peer);
-            } else if (tries > 1 && !broken.isDone()) {
-                transmit(peer, message, tries - 1);
-            } else {
-                close(new IllegalStateException("Member %d cannot reach member %d".formatted(self, peer), failure));
-            }
-        });
-    }
-
-    private void deliver(Frame frame) {
-        if (frame.kind() == Kind.NOTICE) {
-            host.hear(frame.payload());
-            return;
-        }
-        Inbox inbox;
-        boolean isDiverted;
-        synchronized (this) {
-            if (broken.isDone() || abandoned.contains(frame.step().operation())) {
-                return;
-            }
-            inbox = inboxes.computeIfAbsent(frame.step(), any -> new Inbox());
-            isDiverted = frame.kind() == Kind.PART && inbox.taker != null;
-            if (!isDiverted) {
-                (frame.kind() == Kind.LAST ? inbox.delivery.lasts() : inbox.delivery.parts()).add(frame.payload());
-                if (inbox.delivery.lasts().size() < links.size()) {
-                    return;
-                }
-                inboxes.remove(frame.step());
-            }
-        }
-        if (isDiverted) {
-            inbox.taker.accept(frame.payload());
-        } else {
-            inbox.complete.complete(inbox.delivery);
-        }
-    }
-
-    private synchronized void awaitRoom() {
+        var arrival = new Arrival(in.number(), new CompletableFuture<>());
+        Arrival latest = arrival;
         try {
-            while (queuedBytes > MOST_QUEUED_BYTES && !broken.isDone()) {
-                wait();
+            latest = admit(peer, arrival);
+            while (latest == arrival && in.hasMore()) {
+                take(PeerFrame.read(in));
             }
-        } catch (InterruptedException interrupted) {
-            Thread.currentThread().interrupt();
-            throw new CancellationException("The executor is stopping");
+            links.flush();
+        } catch (Throwable failure) {
+            // The rest of the message is lost, and those who wait for it must be told.
+            close(failure);
+        }
+        arrival.read().complete(null);
+        return latest.read().thenApply(read -> links.receiptFor(peer));
+    }
+
+    /** Gives the peer's latest message, which is this one unless it has come before. */
+    private synchronized Arrival admit(int peer, Arrival arrival) {
+        long expected = arrivals.getOrDefault(peer, NO_ARRIVAL).number() + 1;
+        if (arrival.number() > expected) {
+            throw new IllegalStateException("Message %d from member %d is missing".formatted(expected, peer));
+        }
+        if (arrival.number() == expected) {
+            arrivals.put(peer, arrival);
+        }
+        return arrivals.get(peer);
+    }
+
+    private void take(PeerFrame frame) {
+        if (frame.destination() != self) {
+            links.add(grid.nextHop(self, frame.destination()), frame);
+        } else if (frame.kind() == Kind.NOTICE) {
+            spread(frame);
+        } else {
+            inbox(frame.step()).ifPresent(inbox -> deliver(frame, inbox));
+        }
+    }
+
+    private void spread(PeerFrame notice) {
+        for (int child : grid.children(self, notice.origin())) {
+            links.add(child, new PeerFrame(Kind.NOTICE, notice.origin(), child, notice.step(), notice.payload()));
+        }
+        links.flush();
+        host.hear(notice.payload());
+    }
+
+    private void deliver(PeerFrame frame, StepInbox inbox) {
+        if (frame.kind() == Kind.PART) {
+            inbox.addPart(frame.payload());
+            return;
+        }
+        var tally = StepTally.decode(frame.payload(), grid.members());
+        if (frame.kind() == Kind.SUBTOTAL) {
+            inbox.addTally(tally).ifPresent(subtotal -> sendUp(frame.step(), inbox, subtotal));
+        } else {
+            sendDown(frame.step(), inbox, tally);
+        }
+    }
+
+    private void sendUp(Step step, StepInbox inbox, StepTally subtotal) {
+        if (self == rootOf(step)) {
+            sendDown(step, inbox, subtotal);
+        } else {
+            int parent = grid.nextHop(self, rootOf(step));
+            links.add(parent, new PeerFrame(Kind.SUBTOTAL, self, parent, step, subtotal.encode(member -> true)));
+        }
+    }
+
+    private void sendDown(Step step, StepInbox inbox, StepTally total) {
+        int root = rootOf(step);
+        for (int child : inbox.children) {
+            byte[] ofSubtree = total.encode(member -> member == child || grid.nextHop(member, root) == child);
+            links.add(child, new PeerFrame(Kind.TOTAL, self, child, step, ofSubtree));
+        }
+        links.releaseAll(step);
+        links.flush();
+        inbox.expect(total.parts()[self], total.counts());
+    }
+
+    private int rootOf(Step step) {
+        return Math.floorMod(step.operation(), grid.members());
+    }
+
+    /** Empty once the operation has ended. */
+    private synchronized Optional<StepInbox> inbox(Step step) {
+        if (broken.isDone() || abandoned.contains(step.operation())) {
+            return Optional.empty();
+        }
+        return Optional.of(inboxes.computeIfAbsent(
+                step, any -> new StepInbox(grid.members(), grid.children(self, rootOf(step)))));
+    }
+
+    private synchronized void forget(Step step) {
+        inboxes.remove(step);
+    }
+
+    private synchronized void countSent(long operation, long bytes) {
+        if (!abandoned.contains(operation)) {
+            sentBytes.merge(operation, bytes, Long::sum);
         }
     }
 }

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -65,7 +64,6 @@ public final class LayoutBuilder {
     private final Host host;
     private final CompletableFuture<LocalLayout> outcome = new CompletableFuture<>();
     private final KeyedShard[][][] shards;
-    private final AtomicLong networkBytes = new AtomicLong();
 
     /**
      * @param operation names its steps in the exchange. It is negative, since reductions have the positive numbers
@@ -118,9 +116,9 @@ public final class LayoutBuilder {
         }
     }
 
-    /** What this member has sent to others. */
+    /** What this member has sent to others, or relayed. */
     public long networkBytes() {
-        return networkBytes.get();
+        return exchange.sentBytes(operation);
     }
 
     private CompletableFuture<Void> build(int table) {
@@ -133,7 +131,7 @@ public final class LayoutBuilder {
                             ? threads.forEach(splits.length, index -> scan(table, splits[index]))
                             : threads.forEach(
                                     arrived.size(), place -> storage.use(() -> sendTwins(table, next, place))))
-                    .thenCompose(sent -> exchange.finish(step(table, next), new byte[0]))
+                    .thenCompose(sent -> exchange.finish(step(table, next)))
                     .thenCompose(delivery -> threads.forEach(
                             arrived.size(),
                             place -> shards[table][next][place] =
@@ -313,7 +311,6 @@ public final class LayoutBuilder {
                 to = Math.min(end, from + BLOCK_ROWS);
                 part.clear().number(shard).number(origin).number(sequence++);
                 part.append(blocks.write(shard, rows, columns, picks, noMasks, from, to));
-                networkBytes.addAndGet(owner == exchange.self() ? 0 : part.length());
                 exchange.post(owner, step, part.toArray());
             }
         }

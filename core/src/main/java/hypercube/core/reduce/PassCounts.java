@@ -4,10 +4,11 @@ import hypercube.core.exchange.ByteReader;
 import hypercube.core.exchange.ByteWriter;
 import hypercube.core.layout.LayoutSpec;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
- * What some shards have after a pass, of the sets that it has changed. Every member adds up the same counts, and so plans
+ * What some shards have after a pass, of the sets that it has changed. Every member gets the same sum, and so plans
  * the same next pass without asking anybody.
  */
 final class PassCounts {
@@ -29,6 +30,8 @@ final class PassCounts {
 
     private final Map<Integer, Long> counts = new HashMap<>();
     long filterBytes;
+
+    /** Of all passes so far. */
     long networkBytes;
 
     /** Of all passes so far. It is only reported, and nothing is planned by it. */
@@ -54,7 +57,6 @@ final class PassCounts {
     void add(PassCounts other) {
         other.counts.forEach(this::add);
         filterBytes += other.filterBytes;
-        networkBytes += other.networkBytes;
     }
 
     byte[] encode() {
@@ -67,7 +69,13 @@ final class PassCounts {
         return out.number(0).toArray();
     }
 
-    void addEncoded(byte[] bytes) {
+    static PassCounts sum(List<byte[]> encoded) {
+        var sum = new PassCounts();
+        encoded.forEach(sum::addEncoded);
+        return sum;
+    }
+
+    private void addEncoded(byte[] bytes) {
         var in = new ByteReader(bytes);
         filterBytes += in.number();
         networkBytes += in.number();

@@ -10,7 +10,7 @@ import java.util.List;
  * @param atoms by atom
  * @param paths a rough forecast of the partial tuples that a join of one component forms, for the one that has most
  * @param filterBytes all the sets of rows and masks that shards sent each other
- * @param networkBytes the part of that, and of the counts, that went to another executor
+ * @param networkBytes what the executors put on the wire for it
  */
 public record ReductionResult(
         List<Survivors> atoms, double paths, int passes, long filterBytes, long networkBytes, long cpuNanos)

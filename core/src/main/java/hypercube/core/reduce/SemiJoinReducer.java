@@ -24,13 +24,16 @@ import java.util.stream.Stream;
 /**
  * Runs reductions over one member's part of a layout, many at once, and keeps their survivors until they are released.
  *
- * <p>Every member runs every reduction. After each pass they exchange their counts, and each then works out the same next
+ * <p>Every member runs every reduction. After each pass they add up their counts, and each then works out the same next
  * pass, so no coordinator takes part. The survivors depend only on the layout and the plan, and not on the members or on
  * timing. After a loss they can therefore be computed again, and are the same.
  */
 public final class SemiJoinReducer {
     /** A masked row has its mask in two copies, and once more while it is revised or sent. */
     private static final int BYTES_PER_MASKED_ROW = 24;
+
+    /** No count has the bytes of the last counts' way up the tree and down again, or those of the release. */
+    private static final int CLOSING_TRIPS = 3;
 
     private static final int CHUNK_ROWS = 1 << 16;
     private static final int CHUNK_STRING_BYTES = 4 << 20;
@@ -190,7 +193,6 @@ public final class SemiJoinReducer {
         private MemoryQueue.Loan maskLoan;
         private int passes;
         private long filterBytes;
-        private long networkBytes;
 
         Reduction(long id, ReductionPlan plan, LocalLayout tables) {
             this.tables = tables;
@@ -278,19 +280,19 @@ public final class SemiJoinReducer {
                         var sent = new PassCounts();
                         ObjIntConsumer<byte[]> toMember = (message, member) -> {
                             sent.filterBytes += message.length;
-                            sent.networkBytes += member == exchange.self() ? 0 : message.length;
                             exchange.post(member, step, message);
                         };
                         PassCounts counts = tables.reading(() -> shards[place].run(pass, before, messages, toMember));
                         counts.filterBytes = sent.filterBytes;
-                        counts.networkBytes = sent.networkBytes;
                         synchronized (own) {
                             own.add(counts);
                         }
                     }))
                     .thenCompose(any -> {
                         own.cpuNanos = threads.servedNanos();
-                        return exchange.finish(step, own.encode());
+                        own.networkBytes = exchange.sentBytes(id);
+                        return exchange.finish(
+                                step, own.encode(), some -> PassCounts.sum(some).encode());
                     })
                     .thenCompose(delivery -> next(pass, delivery));
         }
@@ -314,18 +316,17 @@ public final class SemiJoinReducer {
         }
 
         private CompletableFuture<ReductionResult> next(List<ShardOperation> done, PeerExchange.Delivery delivery) {
-            var all = new PassCounts();
-            for (byte[] counts : delivery.lasts()) {
-                all.addEncoded(counts);
-                networkBytes += (long) counts.length * (delivery.lasts().size() - 1);
-            }
+            var all = PassCounts.sum(List.of(delivery.counts()));
             filterBytes += all.filterBytes;
-            networkBytes += all.networkBytes;
             List<ShardOperation> pass = planner.next(all);
-            return pass.isEmpty() ? keepSurvivors(all.cpuNanos) : run(pass, done, delivery.parts());
+            if (!pass.isEmpty()) {
+                return run(pass, done, delivery.parts());
+            }
+            long closingBytes = CLOSING_TRIPS * exchange.treeBytes(delivery.counts().length);
+            return keepSurvivors(all.networkBytes + closingBytes, all.cpuNanos);
         }
 
-        private CompletableFuture<ReductionResult> keepSurvivors(long cpuNanos) {
+        private CompletableFuture<ReductionResult> keepSurvivors(long networkBytes, long cpuNanos) {
             ReductionResult result = planner.result(filterBytes, networkBytes, cpuNanos);
             return threads.forEach(
                             shards.length,

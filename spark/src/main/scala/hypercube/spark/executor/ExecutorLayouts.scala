@@ -1,6 +1,6 @@
 package hypercube.spark.executor
 
-import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, ThreadFactory}
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, ScheduledThreadPoolExecutor, ThreadFactory}
 
 import scala.concurrent.{ExecutionContext, Future}
 import scala.concurrent.duration._
@@ -8,7 +8,7 @@ import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.{Success, Try}
 
-import hypercube.core.exchange.{ByteWriter, MemoryQueue, PriorityThreadPool}
+import hypercube.core.exchange.{ByteWriter, MemoryQueue, MessageReceipt, PriorityThreadPool}
 import hypercube.core.shuffle.MemoryBudget
 import hypercube.core.tile.{ColumnarRows, TileBlockWriter}
 import org.apache.commons.lang3.exception.ExceptionUtils
@@ -28,6 +28,8 @@ private final class ExecutorLayouts(
   private var endpoint: Option[PeerEndpoint] = None
   private val unreachable = new ConcurrentHashMap[PeerAddress, Deadline]().asScala
   private val pool = new PriorityThreadPool(runtime.cores, threads)
+  private val timer = new ScheduledThreadPoolExecutor(1, threads)
+  timer.setRemoveOnCancelPolicy(true)
 
   /** It is in the part of the heap that Spark does not manage. */
   private val workspace = new MemoryQueue(ExecutorStorage.poolBytes(env) / 3)
@@ -76,6 +78,7 @@ private final class ExecutorLayouts(
     members.values.foreach(_.close())
     synchronized(endpoint).foreach(_.close())
     pool.close()
+    timer.shutdownNow()
   }
 
   private def start(generation: Int, command: LayoutCommand): Future[Any] = command match {
@@ -85,10 +88,13 @@ private final class ExecutorLayouts(
     case open: LayoutCommand.Open =>
       val member = new LayoutMember(
         open,
+        PeerEndpoint.grid(env.conf, open.members.size),
+        timer,
         pool,
         new LayoutSpace(memory.capped(open.heapBytes), runtime.storage),
         workspace,
-        peers.ask(_, generation, isRequest = false, _))
+        peers.ask(_, generation, isRequest = false, _).thenApply(receipt => MessageReceipt.values()(receipt(0).toInt))
+      )
       members(generation) = member
       member.exchange.broken.whenCompleteAsync(
         (_, failure) => if (members.contains(generation)) reportBroken(generation, member, failure),
@@ -99,7 +105,7 @@ private final class ExecutorLayouts(
     case add: LayoutCommand.AddTable => members(generation).add(add).asScala
     case LayoutCommand.DropTable(id) => Future.successful(members(generation).drop(id))
     case reduce: LayoutCommand.Reduce => members(generation).reduce(reduce).asScala
-    case release: LayoutCommand.Release => Future.successful(members(generation).announce(release))
+    case release: LayoutCommand.Release => Future.successful(members(generation).release(release))
     case LayoutCommand.Pack(set, shard) => Future(pack(set, Array(shard)))(runtime.waitingThreads)
     case LayoutCommand.Measure(sets) => Future(sets.map(members(generation).stringBytes))(runtime.waitingThreads)
     case LayoutCommand.Close => Future.successful(members.remove(generation).foreach(_.close()))
@@ -107,8 +113,7 @@ private final class ExecutorLayouts(
 
   private def isBroken(member: LayoutMember): Boolean = member.exchange.isBroken
 
-  private def cutOff(member: LayoutMember): Seq[String] =
-    member.unreachable.toSeq.flatMap(peer => Seq(env.executorId, peer.executor))
+  private def cutOff(member: LayoutMember): Seq[String] = member.suspect.map(_.executor).toSeq
 
   /** If this does not get through, the driver has lost this executor, and so knows anyway. */
   private def reportBroken(generation: Int, member: LayoutMember, failure: Throwable): Unit = Try {
@@ -125,12 +130,12 @@ private final class ExecutorLayouts(
     if (isRequest) {
       Future((pack _).tupled(MessageSerializer.read[(SurvivorSet, Array[Int])](message)))(runtime.waitingThreads)
     } else {
-      Future.fromTry(Try {
-        val exchange = members(generation).exchange
-        // The rest of a message that fails here is lost, and those who wait for it must be told.
-        Try(exchange.receive(message)).failed.foreach(exchange.close)
-        Array.emptyByteArray
-      })
+      Future.delegate {
+        members(generation).exchange
+          .receive(message)
+          .thenApply[Array[Byte]](receipt => Array(receipt.ordinal.toByte))
+          .asScala
+      }(ExecutionContext.parasitic)
     }
 
   /** One shard at a time, so that the driver holds little. */

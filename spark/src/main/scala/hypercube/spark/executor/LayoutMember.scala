@@ -1,11 +1,19 @@
 package hypercube.spark.executor
 
-import java.util.concurrent.{CancellationException, CompletableFuture, ConcurrentHashMap}
+import java.util.concurrent.{
+  CancellationException,
+  CompletableFuture,
+  ConcurrentHashMap,
+  Future,
+  ScheduledExecutorService,
+  TimeUnit
+}
 import java.util.function.Consumer
 
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
-import hypercube.core.exchange.{MemoryQueue, PeerExchange, PriorityThreadPool}
+import hypercube.core.exchange._
 import hypercube.core.layout.{LayoutBuilder, LayoutStorage, LocalLayout, ShardAssignment}
 import hypercube.core.reduce.{ReductionResult, SemiJoinReducer}
 import hypercube.core.tile.ColumnarRows
@@ -14,7 +22,7 @@ import hypercube.spark.limits.TaskReaper
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.Partition
 import org.apache.spark.rdd.RDD
-import org.apache.spark.sql.hypercube.{DetachedTask, PeerAddress}
+import org.apache.spark.sql.hypercube.{DetachedTask, PeerAddress, PeerEndpoint}
 
 /**
  * One executor's part in one building of a layout: its shards, its end of the exchange, and its reductions.
@@ -23,25 +31,32 @@ import org.apache.spark.sql.hypercube.{DetachedTask, PeerAddress}
  */
 private final class LayoutMember(
     open: LayoutCommand.Open,
+    grid: RelayGrid,
+    timer: ScheduledExecutorService,
     pool: PriorityThreadPool,
     space: LayoutSpace,
     workspace: MemoryQueue,
-    send: (PeerAddress, Array[Byte]) => CompletableFuture[_])
-    extends PeerExchange.Host {
-  val exchange = new PeerExchange(open.self, open.members.size, this)
+    send: (PeerAddress, Array[Byte]) => CompletableFuture[MessageReceipt])
+    extends ExchangeHost {
+  val exchange = new PeerExchange(open.self, grid, this)
 
   private val storage = newStorage()
   private val added = new ConcurrentHashMap[Int, LayoutMember.AddedTable]().asScala
   private val reducer = new CompletableFuture[SemiJoinReducer]
   @volatile private var base: LayoutCommand.Build = _
 
-  /** The last member that this one could not reach. */
-  @volatile var unreachable: Option[PeerAddress] = None
+  /** The member to do without, if the exchange has broken because one could not be reached. */
+  def suspect: Option[PeerAddress] = Try(exchange.broken.getNow(null)).failed.toOption.map(_.getCause).collect {
+    case unreachable: UnreachableMemberException => open.members(unreachable.suspect)
+  }
 
-  override def send(peer: Int, message: Array[Byte]): CompletableFuture[_] =
-    send(open.members(peer), message).whenComplete { (_, failure) =>
-      unreachable = if (failure != null) Some(open.members(peer)) else unreachable.filter(_ != open.members(peer))
-    }
+  override def send(peer: Int, message: Array[Byte]): CompletableFuture[MessageReceipt] =
+    send(open.members(peer), message)
+
+  override def envelopeBytes: Int = PeerEndpoint.EnvelopeBytes
+
+  override def schedule(delayMillis: Long, action: Runnable): Future[_] =
+    timer.schedule(action, delayMillis, TimeUnit.MILLISECONDS)
 
   /** A reduction that fails on one member is released on all, since they would wait for that one for ever. */
   override def hear(notice: Array[Byte]): Unit = MessageSerializer.read[LayoutCommand](notice) match {
@@ -53,15 +68,18 @@ private final class LayoutMember(
       outcome.whenComplete { (_, thrown) =>
         for (failure <- Option(thrown).map(ExceptionUtils.getRootCause)
           if !failure.isInstanceOf[CancellationException]) {
-          announce(LayoutCommand.Release(id, failure.toString))
+          release(LayoutCommand.Release(id, failure.toString))
         }
       }
     case LayoutCommand.Release(id, reason) => reducer.join().release(id, new CancellationException(reason))
     case other => throw new IllegalArgumentException(s"$other is no notice")
   }
 
-  def tryLinks(): CompletableFuture[Unit] =
-    exchange.finish(new PeerExchange.Step(LayoutMember.TrialOperation, 0), Array.emptyByteArray).thenApply(_ => ())
+  def tryLinks(): CompletableFuture[Unit] = {
+    val step = new PeerExchange.Step(LayoutMember.TrialOperation, 0)
+    open.members.indices.foreach(exchange.post(_, step, Array.emptyByteArray))
+    exchange.finish(step).thenApply(_ => ())
+  }
 
   def build(command: LayoutCommand.Build): CompletableFuture[BuiltLayout] = {
     base = command
@@ -96,11 +114,11 @@ private final class LayoutMember(
   }
 
   def reduce(command: LayoutCommand.Reduce): CompletableFuture[ReductionResult] = {
-    announce(command)
+    exchange.announce(command.id, MessageSerializer.write(command))
     reducer.join().ended(command.id)
   }
 
-  def announce(command: LayoutCommand): Unit = exchange.announce(MessageSerializer.write(command))
+  def release(command: LayoutCommand.Release): Unit = exchange.announce(command.id, MessageSerializer.write(command))
 
   def holds(shard: Int): Boolean = reducer.isDone && assignment.owner(shard) == open.self
 

@@ -21,7 +21,7 @@ object LayoutCommand {
    */
   final case class Open(self: Int, members: Seq[PeerAddress], heapBytes: Long) extends LayoutCommand
 
-  /** Goes to every member. Answered once it has heard from all the others, so that a link that is down costs no rows. */
+  /** Goes to every member. Answered once it has heard from all the others, so that one that is cut off costs no rows. */
   case object TryLinks extends LayoutCommand
 
   /** Answered with a [[BuiltLayout]]. */

@@ -59,7 +59,7 @@ object DriverRequest {
   final case class AdoptSplit(task: Long) extends DriverRequest
   final case class Remapped(mapped: MapPassResult) extends DriverRequest
 
-  /** A member's exchange has failed. `cutOff` has the two ends of the link that did, if one did. */
+  /** A member's exchange has failed. `cutOff` has the executor to do without, if one could not be reached. */
   final case class LayoutBroken(reason: String, cutOff: Seq[String]) extends DriverRequest
 
   /** Answered with a [[SurvivorLocation]], or with None while the survivors are being computed again. */

@@ -1,11 +1,13 @@
 package org.apache.spark.sql.hypercube
 
+import java.nio.ByteBuffer
 import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, TimeUnit}
 
 import scala.concurrent.{ExecutionContext, Future}
 import scala.concurrent.duration._
 
-import org.apache.spark.SparkEnv
+import hypercube.core.exchange.RelayGrid
+import org.apache.spark.{SparkConf, SparkEnv}
 import org.apache.spark.internal.config.EXECUTOR_CORES
 import org.apache.spark.rpc._
 
@@ -16,7 +18,7 @@ final case class PeerAddress(executor: String, host: String, port: Int)
  * Messages between executors. Spark's own endpoints on an executor accept no connections, so this opens one that does,
  * under Spark's authentication and encryption.
  *
- * @param answer is called for one message after another, with the layout that it is for and whether it is a request
+ * @param answer is called by several threads, with the layout that a message is for and whether it is a request
  */
 final class PeerEndpoint(env: SparkEnv, answer: (Int, Boolean, Array[Byte]) => Future[Array[Byte]]) {
   private val host = env.blockManager.blockManagerId.host
@@ -41,13 +43,14 @@ final class PeerEndpoint(env: SparkEnv, answer: (Int, Boolean, Array[Byte]) => F
 
   rpc.setupEndpoint(
     PeerEndpoint.Name,
-    new IsolatedThreadSafeRpcEndpoint {
+    new IsolatedRpcEndpoint {
       override val rpcEnv: RpcEnv = rpc
-      override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = {
-        case (layout: Int, isRequest: Boolean, message: Array[Byte]) =>
-          answer(layout, isRequest, message).onComplete {
-            _.fold(failure => context.sendFailure(new IllegalStateException(failure.toString)), context.reply)
-          }(ExecutionContext.parasitic)
+      override def threadCount(): Int = threads
+      override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = { case packet: Array[Byte] =>
+        val header = ByteBuffer.wrap(packet)
+        answer(header.getInt, header.get != 0, packet.drop(PeerEndpoint.HeaderBytes)).onComplete {
+          _.fold(failure => context.sendFailure(new IllegalStateException(failure.toString)), context.reply)
+        }(ExecutionContext.parasitic)
       }
     }
   )
@@ -57,9 +60,11 @@ final class PeerEndpoint(env: SparkEnv, answer: (Int, Boolean, Array[Byte]) => F
     val uri = RpcEndpointAddress(peer.host, peer.port, PeerEndpoint.Name).toString
     val endpoint = peers.computeIfAbsent(peer, _ => rpc.asyncSetupEndpointRefByURI(uri))
     val reply = new CompletableFuture[Array[Byte]]
+    // A bare array, since Java's serialisation of anything else is longer than most messages.
+    val packet = ByteBuffer.allocate(PeerEndpoint.HeaderBytes + message.length)
+    packet.putInt(layout).put((if (isRequest) 1 else 0).toByte).put(message)
     endpoint
-      .flatMap(_.ask[Array[Byte]]((layout, isRequest, message), new RpcTimeout(timeout, PeerEndpoint.Name)))(
-        ExecutionContext.parasitic)
+      .flatMap(_.ask[Array[Byte]](packet.array, new RpcTimeout(timeout, PeerEndpoint.Name)))(ExecutionContext.parasitic)
       .onComplete(_.fold(reply.completeExceptionally, reply.complete))(ExecutionContext.parasitic)
     reply.orTimeout(timeout.toMillis, TimeUnit.MILLISECONDS).whenComplete { (_, failure) =>
       if (failure != null) peers.remove(peer, endpoint)
@@ -71,7 +76,16 @@ final class PeerEndpoint(env: SparkEnv, answer: (Int, Boolean, Array[Byte]) => F
 
 object PeerEndpoint {
   private val Name = "hypercube-peer"
+  private val HeaderBytes = 5
+
+  /** What Spark's RPC, TCP and IP add to a message and its answer. It was measured: see journal/relaying.md. */
+  val EnvelopeBytes: Int = 290
 
   /** If the port is taken, the next ones are tried, as for Spark's own. */
   val PortSetting = "spark.hypercube.peerPort"
+
+  /** Up to so many executors all talk to each other. More relay over a grid, which sends most bytes twice. */
+  val DirectPeersSetting: String = "spark.hypercube.directPeers"
+
+  def grid(conf: SparkConf, members: Int): RelayGrid = RelayGrid.of(members, conf.getInt(DirectPeersSetting, 32))
 }

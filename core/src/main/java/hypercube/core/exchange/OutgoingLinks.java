@@ -1,0 +1,248 @@
+package hypercube.core.exchange;
+
+import hypercube.core.exchange.PeerExchange.Step;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Gathers one member's frames into few numbered messages, and bounds what it has queued and in flight.
+ *
+ * <p>A part waits for company until its step releases it, its link has a message's worth, or the next tick. Each link has
+ * one message in flight, and whatever is queued meanwhile travels together in the next.
+ *
+ * <p>A relay that has too much queued says so in its receipts. The links to it then send only an empty message on each
+ * tick, until it has room. That cannot deadlock: no receipt is held back, and the last hop is never paused.
+ */
+final class OutgoingLinks {
+    static final int MOST_MESSAGES_IN_FLIGHT = 16;
+    static final int MESSAGE_BYTES = 2 << 20;
+    static final long MOST_RELAYED_BYTES = 32 << 20;
+
+    private static final long MOST_OWN_BYTES = 64 << 20;
+    private static final int WORTHWHILE_BYTES = 256 << 10;
+    private static final int HEADER_BYTES = 32;
+    private static final long TICK_MILLIS = 100;
+    private static final int REMEMBERED_STEPS = 1024;
+
+    private static final class Link {
+        final int peer;
+        final Queue<PeerFrame> queue = new ArrayDeque<>();
+
+        /** Those of the queued frames, and perhaps some more. */
+        final Set<Step> steps = new HashSet<>();
+
+        long queuedBytes;
+        long messages;
+
+        /** Whether it waits for its turn or for a receipt. */
+        boolean isBusy;
+
+        boolean isUrgent;
+        boolean isPaused;
+
+        Link(int peer) {
+            this.peer = peer;
+        }
+    }
+
+    private record Message(Link link, long number, List<PeerFrame> frames, int mostBytes) {}
+
+    private final int self;
+    private final RelayGrid grid;
+    private final ExchangeHost host;
+    private final RetryingSender sender;
+    private final BiConsumer<Long, Long> onSent;
+    private final Consumer<Throwable> onFailure;
+
+    private final Map<Integer, Link> links = new HashMap<>();
+    private final Queue<Link> turns = new ArrayDeque<>();
+    private final Set<Step> endedSteps = new LinkedHashSet<>();
+    private int messagesInFlight;
+    private long ownBytes;
+    private long relayedBytes;
+    private boolean isTickScheduled;
+    private boolean isClosed;
+
+    /** @param onSent is told of an operation, and of bytes that have been put on the wire for it */
+    OutgoingLinks(
+            int self,
+            RelayGrid grid,
+            ExchangeHost host,
+            RetryingSender sender,
+            BiConsumer<Long, Long> onSent,
+            Consumer<Throwable> onFailure) {
+        this.self = self;
+        this.grid = grid;
+        this.host = host;
+        this.sender = sender;
+        this.onSent = onSent;
+        this.onFailure = onFailure;
+    }
+
+    /** Nothing leaves before the next {@link #flush}. */
+    synchronized void add(int peer, PeerFrame frame) {
+        if (isClosed) {
+            return;
+        }
+        Link link = links.computeIfAbsent(peer, Link::new);
+        link.queue.add(frame);
+        link.steps.add(frame.step());
+        count(link, frame, frame.heapBytes());
+        link.isUrgent |= frame.kind() != PeerFrame.Kind.PART || endedSteps.contains(frame.step());
+        review(link);
+    }
+
+    /** This member has posted all its parts. Where others' are still to be relayed on a link, its own wait for them. */
+    synchronized void releaseOwn(Step step) {
+        hurry(link -> link.steps.contains(step) && (grid.width() == 1 || !grid.shareAColumn(self, link.peer)));
+    }
+
+    /** Every member has posted all its parts, so those that are yet to be relayed need not wait either. */
+    synchronized void releaseAll(Step step) {
+        endedSteps.add(step);
+        if (endedSteps.size() > REMEMBERED_STEPS) {
+            endedSteps.remove(endedSteps.iterator().next());
+        }
+        hurry(link -> link.steps.contains(step));
+    }
+
+    /** Sends the messages that are due, as far as there is room in flight. */
+    void flush() {
+        for (Message message; (message = takeMessage()) != null; ) {
+            try {
+                transmit(message);
+            } catch (RuntimeException | OutOfMemoryError failure) {
+                onFailure.accept(failure);
+            }
+        }
+    }
+
+    synchronized MessageReceipt receiptFor(int peer) {
+        boolean isFull = relayedBytes > MOST_RELAYED_BYTES && !grid.shareAColumn(self, peer);
+        return isFull ? MessageReceipt.FULL : MessageReceipt.TAKEN;
+    }
+
+    synchronized void awaitRoom() throws InterruptedException {
+        while (ownBytes > MOST_OWN_BYTES && !isClosed) {
+            wait();
+        }
+    }
+
+    synchronized void close() {
+        isClosed = true;
+        links.clear();
+        turns.clear();
+        notifyAll();
+    }
+
+    private void hurry(Predicate<Link> isChosen) {
+        for (Link link : links.values()) {
+            if (isChosen.test(link)) {
+                link.isUrgent = true;
+                review(link);
+            }
+        }
+    }
+
+    /** Gives an idle link a turn if it is due, and otherwise sees to it that a tick will. */
+    private void review(Link link) {
+        if (link.isBusy || link.queue.isEmpty() || isClosed) {
+            return;
+        }
+        if (!link.isPaused && (link.isUrgent || link.queuedBytes >= WORTHWHILE_BYTES)) {
+            giveTurn(link);
+        } else if (!isTickScheduled) {
+            isTickScheduled = true;
+            host.schedule(TICK_MILLIS, this::tick);
+        }
+    }
+
+    private void giveTurn(Link link) {
+        link.isBusy = true;
+        turns.add(link);
+    }
+
+    private void tick() {
+        synchronized (this) {
+            isTickScheduled = false;
+            links.values().stream()
+                    .filter(link -> !link.isBusy && !link.queue.isEmpty())
+                    .forEach(this::giveTurn);
+        }
+        flush();
+    }
+
+    private synchronized Message takeMessage() {
+        if (turns.isEmpty() || messagesInFlight == MOST_MESSAGES_IN_FLIGHT) {
+            return null;
+        }
+        Link link = turns.remove();
+        List<PeerFrame> frames = new ArrayList<>();
+        int bytes = HEADER_BYTES;
+        while (!link.isPaused && !link.queue.isEmpty() && bytes < MESSAGE_BYTES) {
+            PeerFrame frame = link.queue.remove();
+            frames.add(frame);
+            bytes += frame.heapBytes();
+            count(link, frame, -frame.heapBytes());
+        }
+        if (link.queue.isEmpty()) {
+            link.steps.clear();
+            link.isUrgent = false;
+        }
+        messagesInFlight++;
+        notifyAll();
+        return new Message(link, link.messages++, frames, bytes);
+    }
+
+    private void count(Link link, PeerFrame frame, long bytes) {
+        link.queuedBytes += bytes;
+        if (frame.origin() == self) {
+            ownBytes += bytes;
+        } else {
+            relayedBytes += bytes;
+        }
+    }
+
+    /** The operations that share a message also share the cost of its envelope. */
+    private void transmit(Message message) {
+        Link link = message.link();
+        var out = new ByteWriter(message.mostBytes())
+                .number(self)
+                .number(link.peer)
+                .number(message.number());
+        int envelopeBytes = host.envelopeBytes() + out.length();
+        Map<Long, Long> bytesByOperation = new HashMap<>();
+        for (PeerFrame frame : message.frames()) {
+            long start = out.length();
+            frame.writeTo(out);
+            bytesByOperation.merge(frame.step().operation(), out.length() - start, Long::sum);
+        }
+        bytesByOperation.replaceAll((operation, bytes) -> bytes + envelopeBytes / bytesByOperation.size());
+        sender.send(link.peer, out.toArray(), () -> bytesByOperation.forEach(onSent))
+                .whenComplete((receipt, failure) -> {
+                    if (failure == null) {
+                        acknowledge(link, receipt);
+                        flush();
+                    } else {
+                        onFailure.accept(failure);
+                    }
+                });
+    }
+
+    private synchronized void acknowledge(Link link, MessageReceipt receipt) {
+        messagesInFlight--;
+        link.isBusy = false;
+        link.isPaused = receipt == MessageReceipt.FULL;
+        review(link);
+    }
+}
