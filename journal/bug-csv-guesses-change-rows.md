@@ -8,6 +8,7 @@
 | An American file's `01/02/2026` became 1 February, beside a file that had `02.01.2026` | Dates with points counted as evidence that the day comes first | They settle nothing about dates with slashes |
 | The last row, of the firm Total, was left out | Its flag of 1 was the sum of the flags above, and one such column was enough | A full row is refused if another of its numbers is no sum |
 | `Total,3.50,EUR` and `Total for March,3.50` became rows, which doubles a sum | Any further text ruled a total out | Refused if all of the row's numbers are sums |
+| A file of one column lost its header, and its first row `LHR\|JFK` became the names | One number anywhere below, in `CDG\|747`, was taken to prove that | Refused, unless a column below is mostly numbers or dates |
 | An append stored `(42)` as -42 and `555 123` as 555123 | A first load takes them for identifiers, but an append did not | Refused, as `0042` is |
 
 **Test.** `CsvAsSavedTest`.

@@ -97,6 +97,7 @@ class CsvAsSavedTest {
                 arguments("id,amount\n,EUR\n1,1.50\n2,2.50\n", 2, "--header 1-2"),
                 arguments("1,Ada,10.50\n2,Ben,4.25\n", 1, "--header 0"),
                 arguments("Staff,\nname,city\nAda,Rome\n", 1, "--header"),
+                arguments("route\nLHR|JFK\nCDG|747\nAMS|FRA\n", 1, "--header"),
                 arguments("id;amount, EUR\n1;10,50\n", 1, "--delimiter"),
                 arguments("name,city,amount\nAda,Rome,1\nTotal,,7\n", 3, "--footer 1"),
                 arguments("name,city,amount\nAda,Rome,1\nSubtotal,,1\nBen,Oslo,2\n", 3, "--footer 0"),

@@ -57,7 +57,7 @@ final class CsvHeaderFinder {
                         .noneMatch(text -> CsvValue.meansMissing(text) || (isValue(text) && !isYear(text)));
         if (!allNames || !(sparse || setApart)) {
             return false;
-        } else if ((sparse && setApart) || lines.stream().skip(index + 1L).anyMatch(this::hasValue)) {
+        } else if ((sparse && setApart) || IntStream.range(0, width).anyMatch(at -> hasMostlyValuesBelow(index, at))) {
             return true;
         }
         throw file.malformed(
@@ -82,8 +82,13 @@ final class CsvHeaderFinder {
         return text.matches("(19|20)\\d\\d");
     }
 
-    private boolean hasValue(CsvLine line) {
-        return line.filled().stream().anyMatch(this::isValue);
+    private boolean hasMostlyValuesBelow(int index, int column) {
+        List<String> fields = lines.stream()
+                .skip(index + 1L)
+                .map(line -> line.stripped(column))
+                .filter(text -> !CsvValue.meansMissing(text))
+                .toList();
+        return 2 * fields.stream().filter(this::isValue).count() > fields.size();
     }
 
     private boolean isValue(String text) {
