@@ -1,6 +1,6 @@
 # The CSV loader's guesses changed or dropped real rows
 
-**Found by.** A second reading of the new loader. Each case was then seen to fail as a test.
+**Found by.** A second reading of the new loader.
 
 | How it showed | Cause | Now |
 |---|---|---|
@@ -10,6 +10,8 @@
 | `Total,3.50,EUR` and `Total for March,3.50` became rows, which doubles a sum | Any further text ruled a total out | Refused if all of the row's numbers are sums |
 | A file of one column lost its header, and its first row `LHR\|JFK` became the names | One number anywhere below, in `CDG\|747`, was taken to prove that | Refused, unless a column below is mostly numbers or dates |
 | An append stored `(42)` as -42 and `555 123` as 555123 | A first load takes them for identifiers, but an append did not | Refused, as `0042` is |
+| A file without a header lost its first row, `ACC1,ACC2` | Only numbers and dates marked a line as a row | Refused if a field differs from the one below only in digits |
+| Whole amounts beside `(20)` or `1 234` became text, and `value_date` 46052 a number | The loader guessed, and only made a note | Refused until `--types` says what they are |
 
 **Test.** `CsvAsSavedTest`.
 

@@ -32,6 +32,7 @@ final class CsvColumnProfile implements Serializable {
     /** Identifiers that may stand among whole numbers, or look like them: 007, A17, +4930123, 10.100.200.201. */
     private static final Pattern CODE = Pattern.compile("(?=.*\\d)(?:[\\p{L}\\d_/:.-]+|[+(]?\\d[\\d ().-]*)");
 
+    private static final Pattern CODE_OR_AMOUNT = Pattern.compile("\\([1-9]\\d*\\)|[1-9]\\d*-|\\d+ [\\d ]+");
     private static final Pattern WITH_UNIT = Pattern.compile("[-+(]?(?:%1$s\\h?%2$s|%2$s\\h?(?:%1$s|%%))\\)?"
             .formatted(
                     Currency.getAvailableCurrencies().stream()
@@ -45,6 +46,7 @@ final class CsvColumnProfile implements Serializable {
     private static final Pattern SERIAL_DATE = Pattern.compile("[345]\\d{4}(?:\\.\\d+)?");
 
     private static final Pattern NAME_OF_DATES = Pattern.compile("(?i)date|day|time|(?:^|_)(?:ts|at)$");
+    private static final Pattern NAMED_DATE = Pattern.compile("(?:(?:^|[_ ])(?i:date)|Date)$");
 
     private final String name;
     private final CsvNotation[] notations;
@@ -61,6 +63,7 @@ final class CsvColumnProfile implements Serializable {
     private long texts;
     private boolean hasFractionsOrDates;
     private boolean mayBeSerialDates;
+    private CsvCell firstValue;
     private CsvCell firstText;
     private CsvCell firstCode;
     private CsvCell firstRespelled;
@@ -83,6 +86,9 @@ final class CsvColumnProfile implements Serializable {
             return;
         }
         String text = field.strip();
+        if (values == 0 && texts == 0 && mayBeSerialDates) {
+            firstValue = new CsvCell(file, line, name, text);
+        }
         switch (CsvValue.kindOf(text)) {
             case WHOLE -> {
                 common.add(text);
@@ -111,6 +117,7 @@ final class CsvColumnProfile implements Serializable {
             readings[at].merge(later.readings[at]);
             misfits[at] = firstNonNull(misfits[at], later.misfits[at]);
         }
+        firstValue = values > 0 ? firstValue : later.firstValue;
         values += later.values;
         texts += later.texts;
         mayBeSerialDates &= later.mayBeSerialDates;
@@ -150,7 +157,9 @@ final class CsvColumnProfile implements Serializable {
     /** @param commaDelimited whether {@code 1,2} may as well be a list as a number */
     DataType type(boolean commaDelimited, Consumer<String> notes) {
         if (firstCode != null && !hasFractionsOrDates) {
-            if (values > texts) {
+            if (firstText == null && CODE_OR_AMOUNT.matcher(firstCode.text()).matches()) {
+                throw refusal(firstCode, "may be a number or an identifier. Give " + firstCode.typeOption("BIGINT"));
+            } else if (values > texts) {
                 notes.accept("The column %s is text, because of %s on line %d of %s."
                         .formatted(
                                 name,
@@ -177,6 +186,11 @@ final class CsvColumnProfile implements Serializable {
         } else if (values > 0 && type.equals(StringType)) {
             notes.accept("The column %s is text, because no other type holds all of its values.".formatted(name));
         } else if (mayBeSerialDates && isPlain() && type instanceof NumericType) {
+            if (NAMED_DATE.matcher(name).find()) {
+                throw firstValue.refused(
+                        "may be a spreadsheet's number for a date. Save it as a date, or load the number with "
+                                + firstValue.typeOption(type.sql()));
+            }
             notes.accept("The column %s was loaded as numbers. If they are a spreadsheet's dates, save them as dates."
                     .formatted(name));
         }

@@ -75,7 +75,15 @@ final class CsvHeaderFinder {
                         && !areAlike(top.stripped(at), below.stripped(at)));
         return !nameAboveValue
                 && IntStream.range(0, top.width())
-                        .anyMatch(at -> isValue(top.stripped(at)) && (at == 0 || !isYear(top.stripped(at))));
+                        .anyMatch(at -> isValue(top.stripped(at))
+                                ? at == 0 || !isYear(top.stripped(at))
+                                : differOnlyInDigits(top.stripped(at), below.stripped(at)));
+    }
+
+    /** As the identifiers {@code ACC1} and {@code ACC27} do. */
+    private static boolean differOnlyInDigits(String one, String other) {
+        String shape = one.replaceAll("\\d+", "0");
+        return shape.contains("0") && shape.equals(other.replaceAll("\\d+", "0"));
     }
 
     private static boolean isYear(String text) {
