@@ -40,19 +40,12 @@ final class ExactSumAccumulator implements Accumulator {
 
     @Override
     public List<WordColumn> results(int first, int count) {
-        var results = new ColumnBuffer(ValueKind.WIDE_DECIMAL);
-        results.makeRoom(count);
+        boolean haveSums = true;
         for (int group = first; group < first + count; group++) {
-            if (totals.hasCarried(group) && sum.range() instanceof SumRange.Word word) {
-                word.overflowed();
-            }
-            if (flags[group] == HAS_VALUE || flags[group] == 0 && sum.zeroIfEmpty()) {
-                totals.write(group, results);
-            } else {
-                results.addNull();
-            }
+            haveSums &= hasSum(group);
         }
-        return List.of(results.toColumn());
+        long[] words = haveSums ? totals.plainWords(first, count) : null;
+        return List.of(words != null ? new WordColumn(words, null, null) : resultsOneByOne(first, count));
     }
 
     @Override
@@ -63,5 +56,25 @@ final class ExactSumAccumulator implements Accumulator {
     @Override
     public long wideBytes() {
         return totals.carryBytes();
+    }
+
+    private WordColumn resultsOneByOne(int first, int count) {
+        var results = new ColumnBuffer(ValueKind.WIDE_DECIMAL);
+        results.makeRoom(count);
+        for (int group = first; group < first + count; group++) {
+            if (totals.hasCarried(group) && sum.range() instanceof SumRange.Word word) {
+                word.overflowed();
+            }
+            if (hasSum(group)) {
+                totals.write(group, results);
+            } else {
+                results.addNull();
+            }
+        }
+        return results.toColumn();
+    }
+
+    private boolean hasSum(int group) {
+        return flags[group] == HAS_VALUE || flags[group] == 0 && sum.zeroIfEmpty();
     }
 }

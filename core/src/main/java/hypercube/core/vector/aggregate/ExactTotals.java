@@ -78,6 +78,15 @@ public final class ExactTotals {
         }
     }
 
+    /** These sums, or null unless each is a word that is within the range. */
+    long[] plainWords(int first, int count) {
+        boolean plain = true;
+        for (int total = first; total < first + count; total++) {
+            plain &= isPlain(total);
+        }
+        return plain ? Arrays.copyOfRange(words, first, first + count) : null;
+    }
+
     /** Whether the sum has outgrown a word at any time, even if it fits one again. */
     boolean hasCarried(int total) {
         return !carries.isEmpty() && carries.containsKey(total);

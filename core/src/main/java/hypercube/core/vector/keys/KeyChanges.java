@@ -25,11 +25,15 @@ public final class KeyChanges {
     }
 
     private static void mark(ValueKind kind, WordColumn values, long[] changes) {
-        if (kind == ValueKind.EXACT && values.nulls() == null) {
+        if (ValueOrder.areWords(kind, values)) {
             long[] words = values.words();
             for (int row = 1; row < changes.length; row++) {
                 long difference = words[row] ^ words[row - 1];
                 changes[row] |= (difference | -difference) >>> 63;
+            }
+            boolean[] nulls = values.nulls();
+            for (int row = 1; nulls != null && row < changes.length; row++) {
+                changes[row] |= nulls[row] ^ nulls[row - 1] ? 1 : 0;
             }
             return;
         }

@@ -128,8 +128,13 @@ public final class KeyTable {
         }
     }
 
+    /** At most half the slots are used. A table that fits the cache grows by more, since it is cheap to clear. */
     private int slotsFor(int keyCount) {
-        return Math.max(slots.length, Integer.highestOneBit(Math.max(1, Math.min(keyCount, MOST_KEYS) - 1)) * 4);
+        int needed = Integer.highestOneBit(Math.max(1, Math.min(keyCount, MOST_KEYS) - 1)) * 4;
+        if (needed <= slots.length) {
+            return slots.length;
+        }
+        return needed < CACHED_SLOTS ? 2 * needed : needed;
     }
 
     /** Also brings each row's first slot into the cache. Storing it keeps the compiler from dropping the load. */
@@ -165,9 +170,11 @@ public final class KeyTable {
         for (int key = 0; match && key < columns.length; key++) {
             WordColumn stored = keys.column(key).view();
             WordColumn column = columns[key];
-            match = kinds.get(key) == ValueKind.EXACT && stored.nulls() == null && column.nulls() == null
+            ValueKind kind = kinds.get(key);
+            match = ValueOrder.areWords(kind, column) && ValueOrder.areWords(kind, stored)
                     ? wordsMatch(column.words(), stored.words(), count, numbers, newRows)
-                    : valuesMatch(kinds.get(key), column, stored, count, numbers, newRows);
+                            && nullsMatch(column, stored, count, numbers, newRows)
+                    : valuesMatch(kind, column, stored, count, numbers, newRows);
         }
         return match;
     }
@@ -184,10 +191,41 @@ public final class KeyTable {
         return differences == 0;
     }
 
+    /** Given that the words match. Only a word of 0 can be a null's. */
+    private boolean nullsMatch(WordColumn column, WordColumn stored, int count, int[] numbers, int[] newRows) {
+        boolean match = true;
+        for (int row = 0; (column.nulls() != null || stored.nulls() != null) && row < count; row++) {
+            int number = numbers[row];
+            if (column.words()[row] == 0 && number != ABSENT) {
+                match &= column.isNull(row)
+                        == (number < size() ? stored.isNull(number) : column.isNull(newRows[number - size()]));
+            }
+        }
+        return match;
+    }
+
+    /** A first look at the stored strings, in a loop so short that its cache misses overlap. */
+    private boolean firstBytesMatch(WordColumn column, WordColumn stored, int count, int[] numbers) {
+        long[] locations = new long[count];
+        for (int row = 0; row < count; row++) {
+            locations[row] = numbers[row] != ABSENT && numbers[row] < size() ? stored.words()[numbers[row]] : 0;
+        }
+        var candidates = new WordColumn(locations, null, stored.heap());
+        int differences = 0;
+        for (int row = 0; row < count; row++) {
+            if (candidates.length(row) > 0 && column.length(row) > 0) {
+                differences |= stored.heap()[candidates.offset(row)] ^ column.heap()[column.offset(row)];
+            }
+        }
+        return differences == 0;
+    }
+
     private boolean valuesMatch(
             ValueKind kind, WordColumn column, WordColumn stored, int count, int[] numbers, int[] newRows) {
         int known = size();
-        boolean match = true;
+        boolean match = kind != ValueKind.BYTES
+                || slots.length <= CACHED_SLOTS
+                || firstBytesMatch(column, stored, count, numbers);
         for (int row = 0; row < count; row++) {
             int number = numbers[row];
             if (number >= known) {

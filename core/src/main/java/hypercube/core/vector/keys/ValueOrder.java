@@ -9,6 +9,11 @@ import java.util.Arrays;
 public final class ValueOrder {
     private ValueOrder() {}
 
+    /** Whether the column's words have the equality and the order of its values. */
+    public static boolean areWords(ValueKind kind, WordColumn column) {
+        return kind != ValueKind.FLOATING && column.heap() == null;
+    }
+
     /** A null equals a null, and nothing else. */
     public static boolean equal(ValueKind kind, WordColumn left, int leftRow, WordColumn right, int rightRow) {
         if (left.isNull(leftRow) || right.isNull(rightRow)) {

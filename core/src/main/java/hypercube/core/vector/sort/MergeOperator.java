@@ -1,8 +1,10 @@
 package hypercube.core.vector.sort;
 
+import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.Operator;
 import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.ValueKind;
+import hypercube.core.vector.keys.ValueOrder;
 import hypercube.core.vector.spill.RowBuffer;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -60,6 +62,9 @@ public final class MergeOperator implements Operator {
     }
 
     private int compare(Head left, Head right) {
+        if (left.words != null && right.words != null && left.words[left.row] != right.words[right.row]) {
+            return left.words[left.row] < right.words[right.row] == keys.get(0).descending() ? 1 : -1;
+        }
         int order = SortKey.compare(keys, left.batch, left.row, right.batch, right.row);
         return order != 0 ? order : Integer.compare(left.input, right.input);
     }
@@ -69,6 +74,9 @@ public final class MergeOperator implements Operator {
         private RowBatch batch;
         private int row;
 
+        /** The batch's first key, if its words alone decide its order. */
+        private long[] words;
+
         Head(int input) {
             this.input = input;
         }
@@ -77,8 +85,14 @@ public final class MergeOperator implements Operator {
             if (batch == null || ++row == batch.size()) {
                 batch = inputs.get(input).next();
                 row = 0;
+                words = batch == null ? null : plainWords(keys.get(0));
             }
             return batch != null;
+        }
+
+        private long[] plainWords(SortKey key) {
+            WordColumn values = batch.values(key.column());
+            return values.nulls() == null && ValueOrder.areWords(key.kind(), values) ? values.words() : null;
         }
     }
 }

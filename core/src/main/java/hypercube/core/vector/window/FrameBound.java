@@ -1,9 +1,10 @@
 package hypercube.core.vector.window;
 
 import hypercube.core.vector.VectorExpression;
+import java.io.Serializable;
 
 /** The first or the last row of a frame, seen from the current row. A frame never reaches beyond its partition. */
-public sealed interface FrameBound {
+public sealed interface FrameBound extends Serializable {
 
     /** The partition's first or last row. */
     record Unbounded() implements FrameBound {}

@@ -4,6 +4,7 @@ import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.VectorExpression;
 import hypercube.core.vector.sort.SortKey;
+import java.time.DateTimeException;
 import java.util.List;
 
 /** Finds the start or the end of each row's frame. Neither ever moves back from one row to the next. */
@@ -85,7 +86,7 @@ final class FrameEdge {
             this.batch = batch;
             try {
                 current = expression.evaluate(batch);
-            } catch (ArithmeticException | java.time.DateTimeException perhapsNotNeeded) {
+            } catch (ArithmeticException | DateTimeException perhapsNotNeeded) {
                 rowByRow = true;
             }
         }

@@ -1,9 +1,10 @@
 package hypercube.core.vector.window;
 
 import hypercube.core.vector.aggregate.Aggregate;
+import java.io.Serializable;
 
 /** What a window adds to each row: one column, or as many as an aggregate has. */
-public sealed interface WindowFunction {
+public sealed interface WindowFunction extends Serializable {
 
     /** The last two are doubles. */
     enum Ranking implements WindowFunction {
