@@ -25,7 +25,7 @@ private[spark] final class LimitWindowPartitions(mostRows: Int) extends Rule[Spa
 }
 
 /** Passes on rows that are sorted by the keys. It reads the keys of only a few, evenly spaced. */
-private final case class WindowSizeCheckExec(keys: Seq[Expression], mostRows: Int, child: SparkPlan)
+private[spark] final case class WindowSizeCheckExec(keys: Seq[Expression], mostRows: Int, child: SparkPlan)
     extends UnaryExecNode {
   override def output: Seq[Attribute] = child.output
 
