@@ -28,7 +28,7 @@ private object MendScalarFunctions extends Rule[LogicalPlan] {
   }
 
   /** These go wrong however they are computed. A call that was a constant stays one. */
-  def withRightValue: PartialFunction[Expression, Expression] = {
+  def withRightValue: PartialFunction[Expression, Expression] = ExactDecimals.mend.orElse {
     // Arithmetic on these positions overflows near the ends of the range of an INT.
     case element: ElementAt if element.left.dataType.isInstanceOf[ArrayType] =>
       element.copy(right = negatable(element.right))
