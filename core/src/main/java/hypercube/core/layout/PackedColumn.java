@@ -39,6 +39,11 @@ public final class PackedColumn implements ColumnSource {
         this.extremes = extremes;
     }
 
+    /** These values, in their order. */
+    public static PackedColumn of(WordColumn values) {
+        return new ColumnEncoder(values.words().length).encode(values);
+    }
+
     /** Moves those of the first {@code count} rows that pass to the front, and returns how many they are. */
     public int keep(RangeFilter range, int[] rows, int count) {
         int present = nulls == null ? count : keepPresent(rows, count);
@@ -51,6 +56,21 @@ public final class PackedColumn implements ColumnSource {
             int row = rows[i];
             rows[kept] = row;
             kept += (int) (1 - passing.excludes(code(row)));
+        }
+        return kept;
+    }
+
+    /** Writes the places among these rows of those whose words are in the range, and returns how many they are. */
+    public int select(long low, long high, int[] rows, int[] places) {
+        CodeRange passing = words.codesBetween(low, high);
+        if (passing == null) {
+            return 0;
+        }
+        int kept = 0;
+        for (int i = 0; i < rows.length; i++) {
+            int row = rows[i];
+            places[kept] = i;
+            kept += 1 - ((int) passing.excludes(code(row)) | (isNull(row) ? 1 : 0));
         }
         return kept;
     }
@@ -94,11 +114,16 @@ public final class PackedColumn implements ColumnSource {
         for (int i = 0; i < count; i++) {
             gathered[i] = words == null ? rows[from + i] : word(rows[from + i]);
         }
+        return columnOf(gathered, gatherNulls(rows, from, count));
+    }
+
+    /** Which of these rows are null, or null if the column has no nulls. */
+    public boolean[] gatherNulls(int[] rows, int from, int count) {
         boolean[] missing = nulls == null ? null : new boolean[count];
         for (int i = 0; i < count && nulls != null; i++) {
             missing[i] = isNull(rows[from + i]);
         }
-        return columnOf(gathered, missing);
+        return missing;
     }
 
     /** For a column that holds no strings. A null has the least of the shard's words. */

@@ -1,0 +1,167 @@
+package hypercube.core.vector.expression;
+
+import hypercube.core.tile.WordColumn;
+import hypercube.core.vector.RowBatch;
+import hypercube.core.vector.ValueKind;
+import hypercube.core.vector.VectorExpression;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+
+/** Functions of strings as bytes. Those that count or change characters are right only under {@link #asciiOrElse}. */
+public final class TextKernels {
+    private static final int CASE_BIT = 'a' - 'A';
+
+    /** From a string to a word, which may be the location of a part of it. */
+    private interface OfBytes {
+        long apply(byte[] heap, int offset, int length);
+    }
+
+    private TextKernels() {}
+
+    /** Applies one function to the strings that are all ASCII, and another to the rest. Each sees them as column 0. */
+    public static VectorExpression asciiOrElse(
+            ValueKind result, VectorExpression text, VectorExpression ofAscii, VectorExpression ofOthers) {
+        VectorExpression isAscii = batch -> areAscii(batch.values(0));
+        var choice = new CaseWhen(result, List.of(new CaseWhen.Branch(isAscii, ofAscii)), ofOthers);
+        return batch -> choice.evaluate(RowBatch.of(batch.size(), text.evaluate(batch)));
+    }
+
+    public static VectorExpression length(VectorExpression text) {
+        return Loops.unary(text, (locations, results) -> {
+            for (int row = 0; row < results.length; row++) {
+                results[row] = locations[row] & Integer.MAX_VALUE;
+            }
+        });
+    }
+
+    /** @param position counts from 1, or from the end if it is negative. What lies outside the string is left out */
+    public static VectorExpression substring(VectorExpression text, int position, int count) {
+        return mapped(text, true, (heap, offset, length) -> {
+            long start = position < 0 ? (long) length + position : Math.max(position - 1, 0);
+            long from = Math.max(start, 0);
+            long to = Math.min(start + count, length);
+            return from < to ? WordColumn.locate(offset + (int) from, (int) (to - from)) : 0;
+        });
+    }
+
+    /** Removes spaces, and no other blanks. */
+    public static VectorExpression trim(VectorExpression text, boolean leading, boolean trailing) {
+        return mapped(text, true, (heap, offset, length) -> {
+            int from = offset;
+            int to = offset + length;
+            while (leading && from < to && heap[from] == ' ') {
+                from++;
+            }
+            while (trailing && from < to && heap[to - 1] == ' ') {
+                to--;
+            }
+            return WordColumn.locate(from, to - from);
+        });
+    }
+
+    public static VectorExpression matches(VectorExpression text, TextPattern pattern) {
+        return mapped(text, false, (heap, offset, length) -> pattern.matches(heap, offset, offset + length) ? 1 : 0);
+    }
+
+    public static VectorExpression changeCase(VectorExpression text, boolean toUpper) {
+        int first = toUpper ? 'a' : 'A';
+        int last = toUpper ? 'z' : 'Z';
+        return batch -> {
+            WordColumn copy = joined(text.evaluate(batch));
+            byte[] heap = copy.heap();
+            for (int at = 0; at < heap.length; at++) {
+                int isOutside = (heap[at] - first | last - heap[at]) >> 31;
+                heap[at] ^= (byte) (CASE_BIT & ~isOutside);
+            }
+            return copy;
+        };
+    }
+
+    public static VectorExpression concat(List<VectorExpression> parts) {
+        return batch -> joined(parts.stream().map(part -> part.evaluate(batch)).toArray(WordColumn[]::new));
+    }
+
+    /** An integer's decimal digits. */
+    public static VectorExpression digits(VectorExpression integer) {
+        return batch -> {
+            WordColumn values = integer.evaluate(batch);
+            long[] locations = new long[batch.size()];
+            var text = new StringBuilder(Long.BYTES * locations.length);
+            for (int row = 0; row < locations.length; row++) {
+                int start = text.length();
+                text.append(values.words()[row]);
+                locations[row] = WordColumn.locate(start, text.length() - start);
+            }
+            return Loops.column(locations, values.nulls(), text.toString().getBytes(StandardCharsets.ISO_8859_1));
+        };
+    }
+
+    static boolean equal(byte[] leftHeap, long leftLocation, byte[] rightHeap, long rightLocation) {
+        int length = (int) leftLocation;
+        int left = (int) (leftLocation >>> Integer.SIZE);
+        int right = (int) (rightLocation >>> Integer.SIZE);
+        return length == (int) rightLocation
+                && Arrays.equals(leftHeap, left, left + length, rightHeap, right, right + length);
+    }
+
+    static long totalLength(WordColumn strings) {
+        long total = 0;
+        for (long location : strings.words()) {
+            total += location & Integer.MAX_VALUE;
+        }
+        return total;
+    }
+
+    private static VectorExpression mapped(VectorExpression text, boolean givesLocations, OfBytes function) {
+        return batch -> {
+            WordColumn strings = text.evaluate(batch);
+            byte[] heap = Loops.heapOf(strings);
+            long[] results = new long[batch.size()];
+            for (int row = 0; row < results.length; row++) {
+                results[row] = function.apply(heap, strings.offset(row), strings.length(row));
+            }
+            return Loops.column(results, strings.nulls(), givesLocations ? heap : null);
+        };
+    }
+
+    /** Each row's strings one after another, in a new heap. */
+    private static WordColumn joined(WordColumn... parts) {
+        long bytes = Arrays.stream(parts).mapToLong(TextKernels::totalLength).sum();
+        Declined.unless(bytes <= Declined.MOST_HEAP_BYTES);
+        byte[] heap = new byte[(int) bytes];
+        long[] locations = new long[parts[0].words().length];
+        for (int row = 0, end = 0; row < locations.length; row++) {
+            int start = end;
+            for (WordColumn part : parts) {
+                System.arraycopy(Loops.heapOf(part), part.offset(row), heap, end, part.length(row));
+                end += part.length(row);
+            }
+            locations[row] = WordColumn.locate(start, end - start);
+        }
+        var result = new WordColumn(locations, null, heap);
+        for (WordColumn part : parts) {
+            result = new WordColumn(locations, Loops.nullsOfEither(result, part), heap);
+        }
+        return Loops.column(locations, result.nulls(), heap);
+    }
+
+    /** True for a null. A heap that holds little besides the strings is first tested as a whole. */
+    private static WordColumn areAscii(WordColumn strings) {
+        byte[] heap = Loops.heapOf(strings);
+        boolean areAll = heap.length <= 2 * totalLength(strings) && isAscii(heap, 0, heap.length);
+        long[] verdicts = new long[strings.words().length];
+        for (int row = 0; row < verdicts.length; row++) {
+            verdicts[row] = areAll || isAscii(heap, strings.offset(row), strings.length(row)) ? 1 : 0;
+        }
+        return new WordColumn(verdicts, null, null);
+    }
+
+    private static boolean isAscii(byte[] heap, int offset, int length) {
+        int bits = 0;
+        for (int at = offset; at < offset + length; at++) {
+            bits |= heap[at];
+        }
+        return bits >= 0;
+    }
+}

@@ -1,0 +1,79 @@
+package hypercube.spark.vector.expression
+
+import scala.collection.mutable
+
+import hypercube.core.vector.VectorExpression
+import hypercube.core.vector.expression.{InputColumn, OncePerEntry, OncePerInput}
+import hypercube.spark.codegen.WordTypes
+import hypercube.spark.vector.ValueKinds
+import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.execution
+import org.apache.spark.sql.types.{DecimalType, UserDefinedType}
+
+/**
+ * Translates a bound, deterministic expression into kernels. A call that has none runs as Spark's generated code,
+ * together with its arguments. The result declines any batch in which something fails.
+ */
+final class KernelCompiler(checkCancelled: Runnable) {
+  private val generated = mutable.Buffer.empty[Expression]
+  private val rules = Seq(
+    new ConditionRules(compile).rule,
+    new ArithmeticRules(compile).rule,
+    new CastRules(compile).rule,
+    new TimeRules(compile).rule,
+    new TextRules(compile, generatedPart).rule
+  ).reduce(_.orElse(_))
+
+  /** Whether what is being compiled lies within a part that is computed once for each entry of a column. */
+  private var isWithinEntry = false
+
+  /** The calls that have been left to Spark's generated code so far. */
+  def callsWithoutKernel: Seq[Expression] = generated.toSeq
+
+  def compile(expression: Expression): VectorExpression = expression match {
+    case column: BoundReference => new InputColumn(column.ordinal)
+    case Literal(value, dataType) => Constants.one(value, dataType)
+    case _: execution.ScalarSubquery | GetStructField(_: execution.ScalarSubquery, _, _) =>
+      Constants.one(expression.eval(null), expression.dataType)
+    case tagged: TaggingExpression if !tagged.isInstanceOf[KnownNotNull] => compile(tagged.child)
+    case _ if isWithinEntry || isCheaperThanLookup(expression) => call(expression)
+    case _ =>
+      ExpressionInputs(expression).ordinals match {
+        case Array(column) => oncePerEntry(expression, column)
+        case _ => call(expression)
+      }
+  }
+
+  private def oncePerEntry(expression: Expression, column: Int): VectorExpression = {
+    isWithinEntry = true
+    try new OncePerEntry(ValueKinds.of(expression.dataType), column, call(expression))
+    finally isWithinEntry = false
+  }
+
+  private def call(expression: Expression): VectorExpression =
+    Some(expression).filter(hasOrdinaryTypes).collect(rules).getOrElse {
+      generated += expression
+      generatedPart(expression)
+    }
+
+  private def generatedPart(expression: Expression): VectorExpression = {
+    val inputs = ExpressionInputs(expression)
+    val code = new Tentative(new GeneratedExpression(expression, partition = 0, checkCancelled, isPart = true))
+    if (inputs.columns.isEmpty) code else new OncePerInput(ValueKinds.of(expression.dataType), inputs.asKey, code)
+  }
+
+  private def hasOrdinaryTypes(call: Expression): Boolean = (call +: call.children).map(_.dataType).forall {
+    case decimal: DecimalType => decimal.scale >= 0
+    case other => !other.isInstanceOf[UserDefinedType[_]]
+  }
+
+  private def isCheaperThanLookup(expression: Expression): Boolean = expression match {
+    case IsNull(_: BoundReference) | IsNotNull(_: BoundReference) => true
+    case _: BoundReference | _: Literal => WordTypes.hold(expression.dataType)
+    case _: BinaryComparison | _: And | _: Add | _: Subtract | _: UnscaledValue =>
+      expression.children.forall(isCheaperThanLookup)
+    case Cast(child, to, _, _) =>
+      CastRules.keepsWords(child.dataType, to) && isCheaperThanLookup(child)
+    case _ => false
+  }
+}
