@@ -386,3 +386,21 @@ Two defects remain unnoticed. We think that a reduction hardly ever leaves a par
 The fuzzers used to hold only a finished query, and only against its last figure. `EstimateWatch` now holds every query, failed ones too, against the first figure that it was told.
 No row may have moved by then, no later figure may be higher, and all the rows that move must stay within 1.5 times it and the bound for after the joins. An action of several SQL executions,
 such as a pivot that looks for its values, is allowed one first figure for each. In local mode, a bound that `explain` gives for an unreduced query is held against the rows too.
+
+## NULLs and empty inputs
+
+The grammars above missed the wrong answers in [docs/spark-fixes.md](../docs/spark-fixes.md) that concern NULLs, totals and set operations, because they never draw those
+forms. `NullLogicGrammar` draws them over tables of at most six rows, and DuckDB alone judges: `fuzzing/queries nulls`, with `stock` for a Spark without our code.
+
+| Engine | Seeds | Wrong answers |
+|---|---|---|
+| Stock Spark | 0 to 399 | 28: 23 in queries with grouping sets, and 5 more with IN |
+| Stock Spark | 1,000,000 to 1,000,199 | 27: 11 joins under NOT, 10 EXCEPTs, 5 correlated LIMITs, 1 subquery beside a top-N |
+| Ours | 0 to about 2,300, stopped by hand | None. Seed 1226 fails with "key not found" where stock Spark is right; at seed 168 stock Spark has no right answer either |
+| Ours | 1,000,000 to 1,000,399 | None |
+
+Spark refuses about 4% of the wide grammar's queries, mostly for an aggregate in ORDER BY.
+
+- The wide grammar alone found little but the first two kinds in 1,200 seeds. The seeds from 1,000,000 on therefore draw four narrow forms.
+- At first a query was judged only if DuckDB gave one answer with and without its optimiser. That hid all 11 joins under NOT, on which its two answers differ. It now runs without its optimiser.
+- One query among the seeds 400 to 1,199 kept stock Spark's optimiser busy for minutes. Queries of over 1,000 characters are now skipped, but a run has no time limit.
