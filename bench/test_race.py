@@ -19,7 +19,7 @@ def test_a_race_gives_ratios_and_operators_and_a_wrong_answer_takes_the_ratios_a
 
     (folder,) = tmp_path.glob("race-marketplace-*")
     parts = folder.glob("*/night-0/*/*/*.parquet")
-    part = next(part for part in parts if duckdb.sql(f"FROM '{part}'").fetchone())
+    part = next(part for part in parts if duckdb.sql(f"FROM '{part}' LIMIT 1").fetchall())
     duckdb.sql(f"FROM '{part}' LIMIT 1").write_parquet(str(part.with_name("doubled-row.parquet")))
     check = bench("check", folder, "--work", tmp_path)
     assert check.returncode == 1 and "1 of 6 answers are wrong" in check.stderr
