@@ -34,24 +34,24 @@ final class ColumnAssembly {
             return pieces.get(0).values;
         }
         byte[] heap = hasHeap ? moveToOneHeap() : null;
-        long[] words = new long[size];
-        for (Piece piece : pieces) {
-            long[] values = piece.values.words();
-            for (int i = 0; i < values.length; i++) {
-                words[piece.rows[i]] = values[i];
-            }
-        }
-        return new WordColumn(words, hasNulls ? nulls() : null, heap);
+        WordColumn first = pieces.get(0).values;
+        boolean coversAll = first.words().length == size;
+        long[] words = coversAll ? first.words().clone() : new long[size];
+        boolean[] nulls =
+                coversAll && first.nulls() != null ? first.nulls().clone() : hasNulls ? new boolean[size] : null;
+        pieces.subList(coversAll ? 1 : 0, pieces.size()).forEach(piece -> scatter(piece, words, nulls));
+        return new WordColumn(words, nulls == null || Arrays.equals(nulls, new boolean[size]) ? null : nulls, heap);
     }
 
-    private boolean[] nulls() {
-        boolean[] nulls = new boolean[size];
-        for (Piece piece : pieces) {
-            for (int i = 0; i < piece.rows.length; i++) {
-                nulls[piece.rows[i]] = piece.values.isNull(i);
-            }
+    private static void scatter(Piece piece, long[] words, boolean[] nulls) {
+        int[] rows = piece.rows;
+        long[] values = piece.values.words();
+        for (int i = 0; i < rows.length; i++) {
+            words[rows[i]] = values[i];
         }
-        return nulls;
+        for (int i = 0; nulls != null && i < rows.length; i++) {
+            nulls[rows[i]] = piece.values.isNull(i);
+        }
     }
 
     private byte[] moveToOneHeap() {

@@ -42,10 +42,29 @@ public final class Comparisons {
             for (int row = 0; left.nulls() != null && row < takesRight.length; row++) {
                 takesRight[row] |= left.isNull(row) ? 1 : 0;
             }
+            if (left.heap() == null && right.heap() == null) {
+                return blended(takesRight, left, right);
+            }
             var choice = new CaseWhen(
                     kind, List.of(new CaseWhen.Branch(new InputColumn(0), new InputColumn(1))), new InputColumn(2));
             return choice.evaluate(RowBatch.of(batch.size(), new WordColumn(takesRight, null, null), right, left));
         };
+    }
+
+    /** Overwrites the choices. */
+    private static WordColumn blended(long[] takesRight, WordColumn left, WordColumn right) {
+        long[] leftWords = left.words();
+        long[] rightWords = right.words();
+        for (int row = 0; row < takesRight.length; row++) {
+            takesRight[row] = leftWords[row] ^ (leftWords[row] ^ rightWords[row]) & -takesRight[row];
+        }
+        boolean[] nulls = left.nulls() == null || right.nulls() == null
+                ? null
+                : left.nulls().clone();
+        for (int row = 0; nulls != null && row < nulls.length; row++) {
+            nulls[row] &= right.nulls()[row];
+        }
+        return new WordColumn(takesRight, nulls, null);
     }
 
     private static WordColumn equal(ValueKind kind, WordColumn left, WordColumn right) {

@@ -20,23 +20,28 @@ import java.util.stream.LongStream;
  * away from zero. One with too many digits, or a division by zero, declines the batch.
  */
 public final class DecimalKernels {
-    private static final int WORD_DIGITS = 18;
+    static final int WORD_DIGITS = 18;
     private static final long[] POWERS_OF_TEN =
             LongStream.iterate(1, power -> power * 10).limit(WORD_DIGITS + 1).toArray();
-
-    /** A quotient's estimate is off by 2^11 at most, so with such a divisor the remainder still fits a word. */
-    private static final long MOST_DIVISOR = 1L << 50;
-
-    private static final double MOST_QUOTIENT = 0x1p62;
 
     /** An expression that gives unscaled values. */
     public record Operand(VectorExpression unscaled, int scale) {}
 
     /** The type of a result. */
     public record Digits(int precision, int scale) {
+        /** A digit takes over three bits, which spares most values the counting of theirs. */
+        private boolean holds(BigInteger unscaled) {
+            return unscaled.bitLength() <= 3 * precision || new BigDecimal(unscaled).precision() <= precision;
+        }
+
         private long mostWord() {
             return precision > WORD_DIGITS ? Long.MAX_VALUE : POWERS_OF_TEN[precision] - 1;
         }
+    }
+
+    /** A result beyond a word from two words, or null if it has no quick way to that. */
+    private interface Widening {
+        BigInteger apply(long left, long right);
     }
 
     private interface Exactly {
@@ -64,16 +69,14 @@ public final class DecimalKernels {
     }
 
     public static VectorExpression divide(Operand dividend, Operand divisor, Digits result) {
-        int places = result.scale - dividend.scale + divisor.scale;
-        long lowBits = BigInteger.TEN.pow(Math.max(places, 0)).longValue();
-        double factor = approximatePowerOfTen(places);
+        var division = new DecimalDivision(result.scale - dividend.scale + divisor.scale);
         Loops.Binary inWords = (left, right, results) -> {
             for (int row = 0; row < results.length; row++) {
-                results[row] = places < 0 ? TOO_WIDE : quotient(left[row], right[row], factor, lowBits);
+                results[row] = division.quotient(left[row], right[row]);
             }
         };
         Exactly exactly = (left, right) -> left.divide(right, result.scale, RoundingMode.HALF_UP);
-        return new Operation(dividend, divisor, result, inWords, exactly);
+        return new Operation(dividend, divisor, result, inWords, division::wideQuotient, exactly);
     }
 
     /** The value in another type. */
@@ -94,6 +97,10 @@ public final class DecimalKernels {
         return unary(argument, result, inWords, BigDecimal::abs);
     }
 
+    static long powerOfTen(int exponent) {
+        return POWERS_OF_TEN[exponent];
+    }
+
     static double approximatePowerOfTen(int exponent) {
         return BigDecimal.ONE.scaleByPowerOfTen(exponent).doubleValue();
     }
@@ -102,7 +109,7 @@ public final class DecimalKernels {
             Operand argument, Digits result, Loops.Unary inWords, UnaryOperator<BigDecimal> exactly) {
         return new Operation(
                 argument,
-                new Operand(Constant.of(0), 0),
+                argument,
                 result,
                 (values, unused, results) -> inWords.run(values, results),
                 (value, unused) -> exactly.apply(value));
@@ -163,40 +170,30 @@ public final class DecimalKernels {
         return Math.multiplyHigh(left, right) == product >> 63 ? product : TOO_WIDE;
     }
 
-    /**
-     * The dividend times a power of ten seldom fits a word, even where the quotient does. So the quotient is estimated
-     * in doubles, and corrected by its remainder, which is small enough to be known from its low 64 bits.
-     */
-    private static long quotient(long left, long right, double factor, long factorLowBits) {
-        long dividend = Math.abs(left);
-        long divisor = Math.abs(right);
-        double estimate = dividend * factor / divisor;
-        if (dividend < 0 || divisor <= 0 || divisor > MOST_DIVISOR || estimate > MOST_QUOTIENT) {
-            return TOO_WIDE;
-        }
-        long quotient = (long) estimate;
-        long remainder = dividend * factorLowBits - quotient * divisor;
-        quotient += Math.floorDiv(remainder + (divisor >> 1), divisor);
-        return quotient * ((left ^ right) >> 63 | 1);
-    }
-
-    private record Operation(Operand first, Operand second, Digits result, Loops.Binary inWords, Exactly exactly)
+    /** @param inWords must give {@code TOO_WIDE} where an argument is, unless the result does not depend on it */
+    private record Operation(
+            Operand first, Operand second, Digits result, Loops.Binary inWords, Widening widening, Exactly exactly)
             implements VectorExpression {
+        Operation(Operand first, Operand second, Digits result, Loops.Binary inWords, Exactly exactly) {
+            this(first, second, result, inWords, (left, right) -> null, exactly);
+        }
+
         @Override
         public WordColumn evaluate(RowBatch batch) {
             WordColumn left = first.unscaled.evaluate(batch);
-            WordColumn right = second.unscaled.evaluate(batch);
+            WordColumn right = second == first ? left : second.unscaled.evaluate(batch);
             boolean[] nulls = Loops.nullsOfEither(left, right);
-            long[] leftWords = WideDecimals.words(left);
-            long[] rightWords = WideDecimals.words(right);
             long[] results = new long[batch.size()];
+            long[] leftWords = WideDecimals.words(left);
+            long[] rightWords = right == left ? leftWords : WideDecimals.words(right);
             inWords.run(leftWords, rightWords, results);
             BigInteger[] exceptions = null;
-            int row = nextUnfit(leftWords, rightWords, results, 0);
-            for (; row < results.length; row = nextUnfit(leftWords, rightWords, results, row + 1)) {
+            for (int row = nextUnfit(results, 0); row < results.length; row = nextUnfit(results, row + 1)) {
                 if (nulls == null || !nulls[row]) {
+                    BigInteger widened = widening.apply(leftWords[row], rightWords[row]);
                     exceptions = exceptions == null ? new BigInteger[results.length] : exceptions;
-                    exceptions[row] = computeExactly(left, right, row);
+                    exceptions[row] = widened == null ? computeExactly(left, right, row) : widened;
+                    Declined.unless(result.holds(exceptions[row]));
                 }
             }
             return exceptions == null
@@ -204,11 +201,11 @@ public final class DecimalKernels {
                     : WideDecimals.of(results, exceptions, nulls);
         }
 
-        /** The first row from this one on whose result cannot be trusted, or the number of rows. */
-        private int nextUnfit(long[] left, long[] right, long[] results, int from) {
+        /** The first row from this one on whose result is too wide for a word or its type, or the number of rows. */
+        private int nextUnfit(long[] results, int from) {
             long most = result.mostWord();
             for (int row = from; row < results.length; row++) {
-                if (left[row] == TOO_WIDE || right[row] == TOO_WIDE || results[row] < -most || results[row] > most) {
+                if (results[row] < -most || results[row] > most) {
                     return row;
                 }
             }
@@ -216,11 +213,10 @@ public final class DecimalKernels {
         }
 
         private BigInteger computeExactly(WordColumn left, WordColumn right, int row) {
-            BigDecimal value = exactly.apply(
+            return exactly.apply(
                             WideDecimals.value(left, row, first.scale), WideDecimals.value(right, row, second.scale))
-                    .setScale(result.scale, RoundingMode.HALF_UP);
-            Declined.unless(value.precision() <= result.precision);
-            return value.unscaledValue();
+                    .setScale(result.scale, RoundingMode.HALF_UP)
+                    .unscaledValue();
         }
     }
 }

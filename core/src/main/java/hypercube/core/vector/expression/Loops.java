@@ -87,7 +87,7 @@ final class Loops {
     }
 
     static boolean[] nullsOfEither(WordColumn left, WordColumn right) {
-        if (left.nulls() == null || right.nulls() == null) {
+        if (left.nulls() == null || right.nulls() == null || left.nulls() == right.nulls()) {
             return left.nulls() == null ? right.nulls() : left.nulls();
         }
         boolean[] either = left.nulls().clone();

@@ -10,8 +10,6 @@ import java.util.List;
 
 /** Functions of strings as bytes. Those that count or change characters are right only under {@link #asciiOrElse}. */
 public final class TextKernels {
-    private static final int CASE_BIT = 'a' - 'A';
-
     /** From a string to a word, which may be the location of a part of it. */
     private interface OfBytes {
         long apply(byte[] heap, int offset, int length);
@@ -24,7 +22,12 @@ public final class TextKernels {
             ValueKind result, VectorExpression text, VectorExpression ofAscii, VectorExpression ofOthers) {
         VectorExpression isAscii = batch -> areAscii(batch.values(0));
         var choice = new CaseWhen(result, List.of(new CaseWhen.Branch(isAscii, ofAscii)), ofOthers);
-        return batch -> choice.evaluate(RowBatch.of(batch.size(), text.evaluate(batch)));
+        return batch -> {
+            WordColumn strings = text.evaluate(batch);
+            byte[] heap = Loops.heapOf(strings);
+            boolean areAll = isDense(strings) && AsciiBytes.areAll(heap, 0, heap.length);
+            return (areAll ? ofAscii : choice).evaluate(RowBatch.of(batch.size(), strings));
+        };
     }
 
     public static VectorExpression length(VectorExpression text) {
@@ -65,16 +68,11 @@ public final class TextKernels {
     }
 
     public static VectorExpression changeCase(VectorExpression text, boolean toUpper) {
-        int first = toUpper ? 'a' : 'A';
-        int last = toUpper ? 'z' : 'Z';
         return batch -> {
-            WordColumn copy = joined(text.evaluate(batch));
-            byte[] heap = copy.heap();
-            for (int at = 0; at < heap.length; at++) {
-                int isOutside = (heap[at] - first | last - heap[at]) >> 31;
-                heap[at] ^= (byte) (CASE_BIT & ~isOutside);
-            }
-            return copy;
+            WordColumn given = text.evaluate(batch);
+            WordColumn strings = isDense(given) ? given : joined(given);
+            byte[] heap = AsciiBytes.withOtherCase(Loops.heapOf(strings), toUpper ? 'a' : 'A', toUpper ? 'z' : 'Z');
+            return new WordColumn(strings.words(), strings.nulls(), heap);
         };
     }
 
@@ -146,22 +144,17 @@ public final class TextKernels {
         return Loops.column(locations, result.nulls(), heap);
     }
 
-    /** True for a null. A heap that holds little besides the strings is first tested as a whole. */
+    /** True for a null. */
     private static WordColumn areAscii(WordColumn strings) {
-        byte[] heap = Loops.heapOf(strings);
-        boolean areAll = heap.length <= 2 * totalLength(strings) && isAscii(heap, 0, heap.length);
         long[] verdicts = new long[strings.words().length];
         for (int row = 0; row < verdicts.length; row++) {
-            verdicts[row] = areAll || isAscii(heap, strings.offset(row), strings.length(row)) ? 1 : 0;
+            verdicts[row] = AsciiBytes.areAll(strings.heap(), strings.offset(row), strings.length(row)) ? 1 : 0;
         }
         return new WordColumn(verdicts, null, null);
     }
 
-    private static boolean isAscii(byte[] heap, int offset, int length) {
-        int bits = 0;
-        for (int at = offset; at < offset + length; at++) {
-            bits |= heap[at];
-        }
-        return bits >= 0;
+    /** Whether the heap holds little besides these strings, so that it is best treated as a whole. */
+    private static boolean isDense(WordColumn strings) {
+        return Loops.heapOf(strings).length <= Math.min(2 * totalLength(strings), Declined.MOST_HEAP_BYTES);
     }
 }

@@ -8,12 +8,15 @@ import hypercube.spark.codegen.WordTypes
 import hypercube.spark.limits.TryUnlessRefused
 import hypercube.spark.vector.ValueKinds
 import org.apache.spark.sql.catalyst.expressions._
+import org.apache.spark.sql.types.DecimalType
 
 /** The kernels for comparisons, logic, and the choice among values. */
 private final class ConditionRules(compile: Expression => VectorExpression) {
   private val MostComparedInTurn: Int = 64
 
-  def rule: PartialFunction[Expression, VectorExpression] = logic.orElse(comparisons).orElse(choices)
+  def rule: PartialFunction[Expression, VectorExpression] =
+    Function.unlift((call: Expression) =>
+      Some(call).filter(hasOneDecimalType).collect(logic.orElse(comparisons).orElse(choices)))
 
   private def logic: PartialFunction[Expression, VectorExpression] = {
     case And(left, right) => Logic.and(compile(left), compile(right))
@@ -84,6 +87,10 @@ private final class ConditionRules(compile: Expression => VectorExpression) {
   }
 
   private def kind(expression: Expression): ValueKind = ValueKinds.of(expression.dataType)
+
+  /** Spark's analyser sees to this, but an expression that a rule has built need not have passed it. */
+  private def hasOneDecimalType(call: Expression): Boolean =
+    call.children.map(_.dataType).filter(_.isInstanceOf[DecimalType]).distinct.size <= 1
 
   private def isOrdered(expression: Expression): Boolean = kind(expression) != ValueKind.OPAQUE
 

@@ -27,6 +27,7 @@ final class FuzzedTable {
 
     private static final long SECOND = 1_000_000;
     private static final long DAY = 86_400 * SECOND;
+    private static final long HALFWAY_BETWEEN_FLOATS = (1 << 24) + 1;
     private static final String FAMILIES = """
             bool: boolean; boolean; boolean
             int: tinyint; smallint; int; int; bigint; bigint
@@ -101,7 +102,8 @@ final class FuzzedTable {
             case 0 -> (1L << bits - 1) + random.nextInt(-2, 2);
             case 1 -> random.nextLong() >> random.nextInt(Long.SIZE - bits, Long.SIZE);
             case 2 -> (1L << random.nextInt(bits)) + random.nextInt(-1, 2);
-            case 3, 4 -> random.nextInt(-100, 100);
+            case 3 -> bits == Long.SIZE && isRare() ? (HALFWAY_BETWEEN_FLOATS << 36) + 1 : random.nextInt(100);
+            case 4 -> random.nextInt(-100, 0);
             default -> random.nextInt(-2, 4);
         };
     }

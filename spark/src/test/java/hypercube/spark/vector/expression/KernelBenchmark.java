@@ -32,6 +32,10 @@ import org.apache.spark.sql.types.StructField;
 final class KernelBenchmark {
     private static final int BATCHES = 128;
     private static final int ROWS = BATCHES * RowBatch.MOST_ROWS;
+
+    /** Spark's code reads only so many batches' rows, over and over, so that it does not wait for memory. */
+    private static final int CACHED_BATCHES = 4;
+
     private static final int TURNS = 5;
     private static final long TURN_NANOS = 30_000_000;
     private static final String TABLE = """
@@ -145,7 +149,7 @@ final class KernelBenchmark {
 
     private long project(UnsafeProjection projection, int batch) {
         long sum = 0;
-        for (int row : rowNumbers[batch]) {
+        for (int row : rowNumbers[batch % CACHED_BATCHES]) {
             sum += projection.apply(rows[row]).getLong(0);
         }
         return sum;

@@ -1,8 +1,9 @@
+package hypercube.spark.vector.expression;
+
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 
 import hypercube.spark.fixes.SparkFixesExtension;
 import hypercube.spark.limits.ValueLimitsExtension;
-import hypercube.spark.vector.expression.KernelCompiler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +15,9 @@ import org.apache.spark.sql.catalyst.expressions.And;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.BoundReference;
 import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GetStructField;
 import org.apache.spark.sql.catalyst.expressions.IsNotNull;
+import org.apache.spark.sql.catalyst.expressions.ScalarSubquery;
 import org.apache.spark.sql.catalyst.expressions.Unevaluable;
 import org.apache.spark.sql.catalyst.expressions.WindowFunction;
 import org.apache.spark.sql.catalyst.expressions.aggregate.AggregateFunction;
@@ -26,7 +29,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
  *
  * <p>The arguments are a folder with a Parquet file or folder for each table, and a folder of .sql files.
  */
-public final class KernelCoverage {
+final class KernelCoverage {
     private final Map<String, Integer> callsWithoutKernel = new TreeMap<>();
     private int expressions;
     private int covered;
@@ -39,18 +42,25 @@ public final class KernelCoverage {
                         .master("local[1]")
                         .config("spark.driver.host", "127.0.0.1")
                         .config("spark.ui.enabled", false)
-                        .config("spark.sql.extensions", SparkFixesExtension.class.getName() + "," + ValueLimitsExtension.class.getName())
+                        .config(
+                                "spark.sql.extensions",
+                                SparkFixesExtension.class.getName() + "," + ValueLimitsExtension.class.getName())
                         .getOrCreate();
                 var tables = Files.list(Path.of(arguments[0]));
                 var files = Files.walk(Path.of(arguments[1]))) {
             for (Path table : tables.toList()) {
-                spark.read().parquet(table.toString()).createOrReplaceTempView(table.getFileName().toString());
+                spark.read()
+                        .parquet(table.toString())
+                        .createOrReplaceTempView(table.getFileName().toString());
             }
-            for (Path query : files.filter(file -> file.toString().endsWith(".sql")).toList()) {
-                coverage.count(spark.sql(Files.readString(query)).queryExecution().optimizedPlan());
+            for (Path query :
+                    files.filter(file -> file.toString().endsWith(".sql")).toList()) {
+                coverage.count(
+                        spark.sql(Files.readString(query)).queryExecution().optimizedPlan());
             }
         }
-        System.out.printf("%d of %d; without: %s%n", coverage.covered, coverage.expressions, coverage.callsWithoutKernel);
+        System.out.printf(
+                "%d of %d; without: %s%n", coverage.covered, coverage.expressions, coverage.callsWithoutKernel);
     }
 
     private void count(LogicalPlan plan) {
@@ -69,7 +79,8 @@ public final class KernelCoverage {
             expressions++;
             covered += compiler.callsWithoutKernel().isEmpty() ? 1 : 0;
             for (Expression call : asJava(compiler.callsWithoutKernel())) {
-                var types = asJava(call.children()).stream().map(argument -> argument.dataType().simpleString());
+                var types = asJava(call.children()).stream()
+                        .map(argument -> argument.dataType().simpleString());
                 callsWithoutKernel.merge(call.prettyName() + types.toList(), 1, Integer::sum);
             }
         }
@@ -86,6 +97,7 @@ public final class KernelCoverage {
     /** Whether an operator supplies its value, as with a column, an aggregate or a subquery. */
     private static boolean isSupplied(Expression expression) {
         return expression instanceof Unevaluable
+                || expression instanceof GetStructField field && field.child() instanceof ScalarSubquery
                 || expression instanceof AggregateFunction
                 || expression instanceof WindowFunction;
     }
