@@ -121,6 +121,12 @@ class CsvAsSavedTest {
         assertTrue(it.store().latest().isEmpty());
     }
 
+    @Test
+    void aTelephoneNumberWithAPointDoesNotBecomeAFraction() {
+        Path file = it.csv("id,phone\n1,+1.4155550100\n2,+44.2079460000\n");
+        assertFails(MALFORMED_CSV, "--types 'phone STRING'", () -> it.replace("t=" + file));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"0042", "+42", "-042", "(42)", "42-", "555 123", "\u0664\u0662"})
     void anAppendDoesNotTurnAnIdentifierIntoANumber(String account) {

@@ -33,6 +33,7 @@ final class CsvColumnProfile implements Serializable {
     private static final Pattern CODE = Pattern.compile("(?=.*\\d)(?:[\\p{L}\\d_/:.-]+|[+(]?\\d[\\d ().-]*)");
 
     private static final Pattern CODE_OR_AMOUNT = Pattern.compile("\\([1-9]\\d*\\)|[1-9]\\d*-|\\d+ [\\d ]+");
+    private static final Pattern DOTTED_PHONE = Pattern.compile("\\+[1-9]\\d{0,2}\\.\\d{7,14}");
     private static final Pattern WITH_UNIT = Pattern.compile("[-+(]?(?:%1$s\\h?%2$s|%2$s\\h?(?:%1$s|%%))\\)?"
             .formatted(
                     Currency.getAvailableCurrencies().stream()
@@ -173,6 +174,8 @@ final class CsvColumnProfile implements Serializable {
                 throw textAmongValues();
             }
             return StringType;
+        } else if (firstCode != null && DOTTED_PHONE.matcher(firstCode.text()).matches()) {
+            throw refusal(firstCode, "may be a number or a telephone number. Give " + firstCode.typeOption("DOUBLE"));
         }
         int chosen = fitting().findFirst().orElseThrow(this::mixedNotations);
         DataType type = readings[chosen].merge(common).type();
