@@ -46,6 +46,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [The counts for a bound could outlast the query by hours](bug-counting-never-ends.md)
 - [The counts for an estimate made long texts for rows that a join drops](bug-counting-repeats-text.md)
 - [A table in `spark_catalog` was confirmed, and gone at the next command](bug-created-table-vanishes.md)
+- [The CSV loader's guesses changed or dropped real rows](bug-csv-guesses-change-rows.md)
 - [Ordinary CSV files were misread in silence](bug-csv-misread-in-silence.md)
 - [A gateway that was cut off from the cluster kept its clients waiting, and said that it was ready](bug-cut-off-gateway.md)
 - [A damaged bzip2 file was loaded in part](bug-damaged-bz2-loads-in-part.md)
@@ -81,6 +82,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A join read rows that had been deleted from a Delta table](bug-filters-of-a-scan-are-skipped.md)
 - [The command line gave up without asking a second time](bug-finder-gives-up-after-one-try.md)
 - [A query's first estimate covered only some of its joins](bug-first-estimate.md)
+- [Wrong answers that later releases of Spark have fixed](bug-fixed-in-later-sparks.md)
 - [A frozen NameNode was replaced after 30 s, and not after 10 to 15](bug-frozen-namenode-replaced-late.md)
 - [A result that could not be written to standard output gave exit code 0](bug-full-stdout-exits-0.md)
 - [A night computed a column for groups that an outer join drops](bug-groups-of-survivors-computed-early.md)
@@ -109,6 +111,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [A saved load ended with exit code 1 if its reply was damaged](bug-load-saved-but-exit-1.md)
 - [The check of local rows refused honest slices, and passed offsets that run backwards](bug-local-rows-misjudged.md)
 - [An analyst's local rows could read or crash a gateway's memory](bug-local-rows-read-memory.md)
+- [Spark rounds or loses long decimals as it negates or casts them](bug-long-decimals-rounded.md)
 - [A status request of more than 4 KiB got no answer](bug-long-status-request-dropped.md)
 - [Two ways in which an input raised an error on a row that an earlier join drops](bug-lookup-raises-on-a-dropped-row.md)
 - [One executor took more rows than the retry budget could replace](bug-loss-after-a-long-wait.md)
@@ -292,6 +295,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Joins that left cores idle](idle-cores.md)
 - [Leaving rows where they lie](in-place.md)
 - [The local join](kernel.md)
+- [Running, and checking, a night that is too large to repeat](large-runs.md)
 - [The last check](last-check.md)
 - [The launcher: builds that never change, and an archive of the libraries only](launcher.md)
 - [Layered SQL](layered-sql.md)
@@ -313,10 +317,13 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Placement under a simulated host](placement-simulation.md)
 - [Placement that is ours](placement.md)
 - [Cancelling a query, and freeing and bounding its scratch space](query-scopes.md)
+- [Racing DuckDB, and finding where the CPU time goes](racing-duckdb.md)
 - [Reduce, then join](reduce-then-join.md)
+- [An exchange that grows as the square root of the cluster](relaying.md)
 - [The night's page: data in a file that draws itself](report-page.md)
 - [Requests that the stock client sends twice](requests-sent-twice.md)
 - [A machine that returns with an empty or an old disk](returning-machines.md)
+- [Rounding a fold](rounding-a-fold.md)
 - [The work that was set aside](set-aside.md)
 - [The search for shares](share-search.md)
 - [One cube for several queries: measured, and not built](sharing-a-cube.md)
