@@ -23,7 +23,7 @@ public record Aggregation(List<ValueKind> inputKinds, int[] keys, List<Aggregate
     }
 
     /**
-     * @param clusteredKeys some of the keys, or none, such that the input has the rows together that agree in all of
+     * @param clusteredKeys columns that the keys decide, or none. The input has the rows together that agree in all of
      *     them. If they are all of the keys, nothing is hashed, and otherwise only a short stretch at a time
      */
     public Operator open(Operator input, int[] clusteredKeys, OperatorContext context) {

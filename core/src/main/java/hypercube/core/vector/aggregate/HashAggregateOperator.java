@@ -88,11 +88,11 @@ final class HashAggregateOperator implements Operator {
         }
     }
 
+    /** The first batch is always taken, so that each round of spilling leaves fewer groups. */
     private boolean reserveFor(int newGroups) {
-        int groupCount = table.size() + newGroups;
-        return !table.isFull()
-                && (groupCount <= MemoryReservation.UNRESERVED_ROWS
-                        || memory.tryGrowTo(table.bytesAfter(newGroups) + states.bytesFor(groupCount)));
+        long bytes = table.bytesAfter(newGroups) + states.bytesFor(table.size() + newGroups);
+        boolean granted = bytes <= MemoryReservation.UNRESERVED_BYTES || memory.tryGrowTo(bytes);
+        return granted && !table.isFull() || table.size() == 0;
     }
 
     private void addOrSpill(RowBatch batch, int[] groups) {

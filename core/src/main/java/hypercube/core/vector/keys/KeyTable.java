@@ -59,9 +59,7 @@ public final class KeyTable {
 
     /** About how much memory it takes once so many more keys are in. */
     public long bytesAfter(int moreKeys) {
-        long wordBytes = ((long) size() + moreKeys) * kinds.size() * Long.BYTES;
-        long keyBytes = wordBytes > keys.bytes() ? Math.max(wordBytes, 2 * keys.bytes()) : keys.bytes();
-        return (long) slotsFor(size() + moreKeys) * Long.BYTES + keyBytes;
+        return (long) slotsFor(size() + moreKeys) * Long.BYTES + keys.bytesAfter(moreKeys);
     }
 
     /** Whether its holder must spill, however much memory there is. */

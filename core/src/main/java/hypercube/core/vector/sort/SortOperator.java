@@ -33,7 +33,7 @@ public final class SortOperator implements Operator {
     private RowBatch cutoff;
 
     private Operator sorted;
-    private long givenRows;
+    private long remainingRows;
 
     public SortOperator(
             Operator input, List<ValueKind> kinds, List<SortKey> keys, long limit, OperatorContext context) {
@@ -41,6 +41,7 @@ public final class SortOperator implements Operator {
         this.kinds = kinds;
         this.keys = keys;
         this.limit = limit;
+this.remainingRows = limit;
         this.context = context;
         this.memory = new MemoryReservation(context.memory());
         this.runs = new SortedRuns(kinds, keys, context);
@@ -50,16 +51,18 @@ public final class SortOperator implements Operator {
     @Override
     public RowBatch next() {
         context.checkCancelled().run();
-        if (givenRows == limit) {
+        if (remainingRows == 0) {
             return null;
         }
         sorted = sorted == null ? sortInput() : sorted;
         RowBatch batch = sorted.next();
         if (batch == null) {
+            remainingRows = 0;
+            release();
             return null;
         }
-        int count = (int) Math.min(batch.size(), limit - givenRows);
-        givenRows += count;
+        int count = (int) Math.min(batch.size(), remainingRows);
+        remainingRows -= count;
         return count == batch.size()
                 ? batch
                 : batch.take(IntStream.range(0, count).toArray(), count);
@@ -67,9 +70,13 @@ public final class SortOperator implements Operator {
 
     @Override
     public void close() {
-        try (input;
-                memory;
-                runs) {
+        try (input) {
+            release();
+        }
+    }
+
+    private void release() {
+        try (memory; runs) {
             buffer = null;
             sorted = null;
             cutoff = null;
@@ -79,13 +86,15 @@ public final class SortOperator implements Operator {
     private Operator sortInput() {
         for (RowBatch batch = input.next(); batch != null; batch = input.next()) {
             context.checkCancelled().run();
-            buffer.add(cutoff == null ? batch : beforeCutoff(batch));
+            RowBatch candidates = cutoff == null ? batch : beforeCutoff(batch);
+            if (!reserveFor(candidates.size()) && buffer.size() > 0) {
+                spill();
+            }
+            buffer.add(candidates);
             if (buffer.size() / 2 >= Math.max(limit, RowBatch.MOST_ROWS / 2)) {
                 cutToLimit();
             }
-            if (!fits()) {
-                spill();
-            }
+            
         }
         if (runs.isEmpty()) {
             return takeSortedBuffer();
@@ -94,10 +103,9 @@ public final class SortOperator implements Operator {
         return runs.merge();
     }
 
-    private boolean fits() {
-        return !buffer.isFull()
-                && (buffer.size() <= MemoryReservation.UNRESERVED_ROWS
-                        || memory.tryGrowTo(buffer.bytes() + RowSorter.bytesFor(buffer.size())));
+    private boolean reserveFor(int moreRows) {
+        long bytes = buffer.bytesAfter(moreRows) + RowSorter.bytesFor(buffer.size() + moreRows);
+        return !buffer.isFull() && (bytes <= MemoryReservation.UNRESERVED_BYTES || memory.tryGrowTo(bytes));
     }
 
     private void spill() {

@@ -40,7 +40,14 @@ public final class ColumnBuffer {
     }
 
     public long bytes() {
-        return (long) words.length * (nulls == null ? Long.BYTES : Long.BYTES + 1) + (heap == null ? 0 : heap.length);
+ return bytesAfter(0);
+ }
+
+ /** Its memory once it has grown for so many more values, if they are as long as those so far. */
+    public long bytesAfter(int moreValues) {
+        long moreBytes = (long) heapBytes * moreValues / Math.max(1, size);
+        long wordBytes = lengthFor(words.length, (long) size + moreValues) * (nulls == null ? Long.BYTES : Long.BYTES + 1);
+        return wordBytes + (heap == null ? 0 : lengthFor(heap.length, heapBytes + moreBytes));
     }
 
     /** Whether its arrays are near the longest that Java allows, so that its holder must spill as if refused. */
@@ -122,7 +129,7 @@ public final class ColumnBuffer {
     /** Lets so many more values in without growing again. */
     public void makeRoom(int count) {
         if (count > words.length - size) {
-            int capacity = grown(words.length, Math.addExact(size, count));
+            int capacity = Math.toIntExact(lengthFor(words.length, (long) size + count));
             words = Arrays.copyOf(words, capacity);
             nulls = nulls == null ? null : Arrays.copyOf(nulls, capacity);
             view = new WordColumn(words, nulls, heap);
@@ -144,7 +151,7 @@ public final class ColumnBuffer {
 
     private long store(byte[] bytes, int offset, int length) {
         if (length > heap.length - heapBytes) {
-            heap = Arrays.copyOf(heap, grown(heap.length, Math.addExact(heapBytes, length)));
+            heap = Arrays.copyOf(heap, Math.toIntExact(lengthFor(heap.length, (long) heapBytes + length)));
             view = new WordColumn(words, nulls, heap);
         }
         System.arraycopy(bytes, offset, heap, heapBytes, length);
@@ -160,7 +167,7 @@ public final class ColumnBuffer {
         return nulls;
     }
 
-    private static int grown(int length, int needed) {
-        return Math.max(needed, (int) Math.min(WordColumnBuilder.MAX_HEAP_BYTES, 2L * length));
+    private static long lengthFor(int length, long needed) {
+ return needed <= length ? length : Math.max(needed, Math.min(WordColumnBuilder.MAX_HEAP_BYTES, 2L * length));
     }
 }

@@ -1,12 +1,12 @@
 package hypercube.core.vector.spill;
 
 import hypercube.core.shuffle.MemoryBudget;
-import hypercube.core.vector.RowBatch;
+
 
 /** What one holder has reserved of a budget. One thread at a time uses it. */
 public final class MemoryReservation implements AutoCloseable {
-    /** An operator may keep so many rows without asking, so that it advances even when there is no memory to be had. */
-    public static final int UNRESERVED_ROWS = 4 * RowBatch.MOST_ROWS;
+    /** An operator may keep so much without asking, so that it advances even when there is no memory to be had. */
+    public static final long UNRESERVED_BYTES = 512 << 10;
 
     private final MemoryBudget budget;
     private long heldBytes;

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Copies of rows in memory, numbered as they came. Its holder reserves {@link #bytes} after each batch. Once nothing
+ * Copies of rows in memory, numbered as they came. Its holder reserves {@link #bytesAfter} before each batch. Once nothing
  * more is added, any thread may read it.
  */
 public final class RowBuffer {
@@ -55,9 +55,14 @@ public final class RowBuffer {
     }
 
     public long bytes() {
+        return bytesAfter(0);
+    }
+
+    /** About how much memory it takes once so many more rows are in. */
+    public long bytesAfter(int moreRows) {
         long bytes = 0;
         for (ColumnBuffer column : columns) {
-            bytes += column.bytes();
+            bytes += column.bytesAfter(moreRows);
         }
         return bytes;
     }

@@ -16,7 +16,8 @@ final class FrameEdge {
     private final SortKey key;
 
     private final ColumnCursor keyValues;
-    private long position;
+    private long[] edges = {};
+ private long position;
 
     FrameEdge(FrameBound bound, boolean isEnd, RetainedRows rows, List<SortKey> order) {
         this.bound = bound;
@@ -31,10 +32,11 @@ final class FrameEdge {
         if (bound instanceof FrameBound.Unbounded) {
             return isEnd ? ceilings : floors;
         }
-        if (bound instanceof FrameBound.Range range) {
+        edges = WindowBatch.reused(edges, batch.size());
+ if (bound instanceof FrameBound.Range range) {
             return search(new RangeValues(range.value(), batch.rows()), floors, ceilings);
         }
-        long[] edges = new long[batch.size()];
+        
         if (bound instanceof FrameBound.Rows rows) {
             long shifted = batch.firstRow() + rows.offset() + (isEnd ? 1 : 0);
             for (int i = 0; i < edges.length; i++) {
@@ -50,7 +52,7 @@ final class FrameEdge {
     }
 
     private long[] search(RangeValues values, long[] floors, long[] ceilings) {
-        long[] edges = new long[floors.length];
+        
         int passedBelow = isEnd ? 1 : 0;
         for (int i = 0; i < edges.length; i++) {
             position = Math.max(position, floors[i]);

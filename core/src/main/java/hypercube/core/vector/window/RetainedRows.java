@@ -22,6 +22,8 @@ import java.util.function.Supplier;
  * <p>Each batch gains a column that is 1 where a partition begins, and one that is 1 where a set of peers does.
  */
 final class RetainedRows implements AutoCloseable {
+    private static final int UNRESERVED_BATCHES = 4;
+
     private final Operator input;
     private final List<ValueKind> kinds;
     private final KeyChanges partitionChanges;
@@ -110,7 +112,7 @@ final class RetainedRows implements AutoCloseable {
     private Page page(RowBatch batch) {
         var memory = new MemoryReservation(context.memory());
         long pageEnd = end + batch.size();
-        if (pages.isEmpty() || pageEnd - pages.firstKey() <= MemoryReservation.UNRESERVED_ROWS) {
+        if (pages.size() < UNRESERVED_BATCHES) {
             return new Page(pageEnd, () -> batch, memory);
         }
         var copy = new RowBuffer(kinds);

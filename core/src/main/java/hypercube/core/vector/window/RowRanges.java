@@ -9,7 +9,8 @@ final class RowRanges {
     private long[] marks;
     private long firstRow;
     private long[] starts = {0};
-    private long[] ends;
+    private long[] ends = {};
+ private boolean knowsEnds;
 
     /** The end of the last range that was looked for, so that a long one is scanned only once. */
     private long knownEnd;
@@ -24,8 +25,8 @@ final class RowRanges {
         long start = starts[starts.length - 1];
         marks = batch.values(markColumn).words();
         firstRow = batchStart;
-        starts = new long[batch.size()];
-        ends = null;
+        starts = WindowBatch.reused(starts, batch.size());
+ knowsEnds = false;
         for (int i = 0; i < starts.length; i++) {
             start += batchStart + i - start & -marks[i];
             starts[i] = start;
@@ -43,10 +44,11 @@ final class RowRanges {
 
     /** The row after each range. Only this makes the window read ahead. */
     long[] ends() {
-        if (ends == null) {
+        if (!knowsEnds) {
+ knowsEnds = true;
             long batchEnd = firstRow + starts.length;
             knownEnd = knownEnd >= batchEnd ? knownEnd : lookahead.nextMarked(batchEnd);
-            ends = new long[starts.length];
+            ends = WindowBatch.reused(ends, starts.length);
             long end = knownEnd;
             for (int i = ends.length - 1; i >= 0; i--) {
                 ends[i] = end;

@@ -8,4 +8,9 @@ record WindowBatch(RowBatch rows, long firstRow, RowRanges partitions, RowRanges
     int size() {
         return rows.size();
     }
+
+    /** An array of this length for use within one batch. One that was used before is still in the cache. */
+    static long[] reused(long[] previous, int length) {
+        return previous.length == length ? previous : new long[length];
+    }
 }

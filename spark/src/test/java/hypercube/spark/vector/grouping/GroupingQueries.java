@@ -35,7 +35,7 @@ final class GroupingQueries {
 
     GroupingQueries(long seed) {
         random = new SplittableRandom(seed);
-        size = new int[] {12_000, 300, 7, 2_500, 40, 0}[(int) (seed % 6)];
+        size = new int[] {16_000, 300, 7, 2_500, 40, 0}[(int) (seed % 6)];
     }
 
     List<Row> rows() {
