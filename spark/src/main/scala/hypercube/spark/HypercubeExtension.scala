@@ -4,8 +4,11 @@ import hypercube.spark.inplace.{FuseAggregates, KeepShardsInPlace}
 import hypercube.spark.recognise.PlanOptimizerBarriers
 import hypercube.spark.rings.RingsFunction
 import hypercube.spark.rules._
+import hypercube.spark.vector.pipeline.PlanVectorPipelines
 import org.apache.spark.sql.SparkSessionExtensions
+import org.apache.spark.sql.catalyst.rules.Rule
 import org.apache.spark.sql.classic.SparkSession
+import org.apache.spark.sql.execution.{ColumnarRule, SparkPlan}
 import org.apache.spark.sql.hypercube.{ElasticThreadPools, RebuildLostCaches}
 
 /**
@@ -45,6 +48,10 @@ class HypercubeExtension extends (SparkSessionExtensions => Unit) {
       .foreach(PhysicalPlans.injectExchangeRule(extensions))
     extensions.injectQueryStageOptimizerRule(new CountOtherRows(_))
     extensions.injectColumnar(new ChargeBroadcasts(_))
+    extensions.injectColumnar(_ =>
+      new ColumnarRule {
+        override def postColumnarTransitions: Rule[SparkPlan] = new PlanVectorPipelines(PhysicalPlans.readsOurOperators)
+      })
     extensions.injectTableFunction(RingsFunction.description)
   }
 }

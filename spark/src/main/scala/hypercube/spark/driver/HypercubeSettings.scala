@@ -48,6 +48,10 @@ object HypercubeSettings {
   // similar queries. See "Covering queries" in journal/reduce-then-join.md, and docs/performance.md.
   private val Share =
     setting("share", false, "Let the similar queries of a batch start from one reduction that covers them all.")
+  // Grouping by a pair of keys costs about 110 core-nanoseconds a row with this. It is off until the nights and the
+  // query fuzzer have passed with it; turn it on to try those. See journal/vector-grouping.md.
+  private val Vector =
+    setting("vector", false, "Run the operators above a join or a reduction on batches of columns, where they can be.")
   private val StayRows = setting(
     "stayRows",
     1000000,
@@ -65,6 +69,10 @@ object HypercubeSettings {
     "cellMemory",
     0,
     "The bytes that one cell may hold before it works from disk; 0 goes by the executor's memory.")
+  private val VectorMemory = setting(
+    "vectorMemory",
+    0,
+    "The bytes that a task's vector operators may hold before they work from disk; 0 goes by the executor's memory.")
   private val BlockRows =
     setting("blockRows", 65536, "The most rows in a block of the shuffle, and in a batch of the join.")
   private val Slices = setting("slices", 0, "The slices that each cell is cut into; 0 goes by the work.")
@@ -85,14 +93,17 @@ object HypercubeSettings {
       Prune,
       Reduce,
       Share,
+      Vector,
       StayRows,
       Shards,
       LayoutMemory,
       LayoutScratch,
       CellMemory,
+      VectorMemory,
       BlockRows,
       Slices,
-      Eager).asJava
+      Eager
+    ).asJava
 
   private[spark] def isEnabled(conf: SQLConf): Boolean = Enabled.isOn(conf)
 
@@ -104,6 +115,10 @@ object HypercubeSettings {
   }
 
   private[spark] def areFixesEnabled(conf: SQLConf): Boolean = Fixes.isOn(conf)
+
+  private[spark] def areVectorsEnabled(conf: SQLConf): Boolean = Vector.isOn(conf)
+
+  private[spark] def vectorMemory(conf: SQLConf): Option[Long] = VectorMemory.count(conf, Long.MaxValue)
 
   private[spark] def tuning(conf: SQLConf): HypercubeConf = HypercubeConf(
     Workers.count(conf, MaxWorkers).map(_.toInt),

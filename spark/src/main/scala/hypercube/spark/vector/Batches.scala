@@ -1,6 +1,7 @@
 package hypercube.spark.vector
 
 import scala.jdk.CollectionConverters._
+import scala.util.Try
 
 import hypercube.core.tile.{ColumnarRows, WordColumn}
 import hypercube.core.vector.{BatchColumn, ColumnSource, RowBatch, ValueKind}
@@ -87,9 +88,13 @@ object Batches {
   }
 }
 
-/** Shows one row of a batch at a time to Spark's expressions. It reads all the batch's columns. */
+/**
+ * Shows one row of a batch at a time to Spark's expressions, and reads a column when it is first needed. If computing
+ * it fails for the whole batch, it is computed for each row that needs it alone, so that no other row's error is raised.
+ */
 final class BatchRowView(batch: RowBatch) extends ColumnRow {
-  private val columns = Array.tabulate(batch.columns.size)(batch.values)
+  private val columns = new Array[WordColumn](batch.columns.size)
+  private val hasFailed = new Array[Boolean](columns.length)
   private var current = 0
 
   def at(row: Int): BatchRowView = {
@@ -101,15 +106,23 @@ final class BatchRowView(batch: RowBatch) extends ColumnRow {
   def all: Iterator[InternalRow] = Iterator.tabulate(batch.size)(at)
 
   override def numFields: Int = columns.length
-  override protected def column(ordinal: Int): WordColumn = columns(ordinal)
-  override protected def row(ordinal: Int): Int = current
+  override protected def column(ordinal: Int): WordColumn =
+    if (isWhole(ordinal)) columns(ordinal) else batch.take(Array(current), 1).values(ordinal)
+  override protected def row(ordinal: Int): Int = if (isWhole(ordinal)) current else 0
+
+  private def isWhole(ordinal: Int): Boolean = columns(ordinal) != null || !hasFailed(ordinal) && tryReading(ordinal)
+
+  private def tryReading(ordinal: Int): Boolean = {
+    hasFailed(ordinal) = Try(columns(ordinal) = batch.values(ordinal)).isFailure
+    !hasFailed(ordinal)
+  }
 
   override def getDecimal(ordinal: Int, precision: Int, scale: Int): Decimal = {
-    val values = columns(ordinal)
+    val values = column(ordinal)
     if (precision <= Decimal.MAX_LONG_DIGITS) super.getDecimal(ordinal, precision, scale)
     else if (values.heap == null)
-      Decimal(java.math.BigDecimal.valueOf(values.words()(current), scale), precision, scale)
-    else Decimal(new java.math.BigDecimal(ValueOrder.unscaled(values, current), scale), precision, scale)
+      Decimal(java.math.BigDecimal.valueOf(values.words()(row(ordinal)), scale), precision, scale)
+    else Decimal(new java.math.BigDecimal(ValueOrder.unscaled(values, row(ordinal)), scale), precision, scale)
   }
 
   override def get(ordinal: Int, dataType: DataType): AnyRef =

@@ -41,7 +41,7 @@ public final class SortOperator implements Operator {
         this.kinds = kinds;
         this.keys = keys;
         this.limit = limit;
-this.remainingRows = limit;
+        this.remainingRows = limit;
         this.context = context;
         this.memory = new MemoryReservation(context.memory());
         this.runs = new SortedRuns(kinds, keys, context);
@@ -76,7 +76,8 @@ this.remainingRows = limit;
     }
 
     private void release() {
-        try (memory; runs) {
+        try (memory;
+                runs) {
             buffer = null;
             sorted = null;
             cutoff = null;
@@ -94,7 +95,6 @@ this.remainingRows = limit;
             if (buffer.size() / 2 >= Math.max(limit, RowBatch.MOST_ROWS / 2)) {
                 cutToLimit();
             }
-            
         }
         if (runs.isEmpty()) {
             return takeSortedBuffer();

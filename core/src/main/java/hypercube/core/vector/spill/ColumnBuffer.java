@@ -40,13 +40,14 @@ public final class ColumnBuffer {
     }
 
     public long bytes() {
- return bytesAfter(0);
- }
+        return bytesAfter(0);
+    }
 
- /** Its memory once it has grown for so many more values, if they are as long as those so far. */
+    /** Its memory once it has grown for so many more values, if they are as long as those so far. */
     public long bytesAfter(int moreValues) {
         long moreBytes = (long) heapBytes * moreValues / Math.max(1, size);
-        long wordBytes = lengthFor(words.length, (long) size + moreValues) * (nulls == null ? Long.BYTES : Long.BYTES + 1);
+        long wordBytes =
+                lengthFor(words.length, (long) size + moreValues) * (nulls == null ? Long.BYTES : Long.BYTES + 1);
         return wordBytes + (heap == null ? 0 : lengthFor(heap.length, heapBytes + moreBytes));
     }
 
@@ -168,6 +169,6 @@ public final class ColumnBuffer {
     }
 
     private static long lengthFor(int length, long needed) {
- return needed <= length ? length : Math.max(needed, Math.min(WordColumnBuilder.MAX_HEAP_BYTES, 2L * length));
+        return needed <= length ? length : Math.max(needed, Math.min(WordColumnBuilder.MAX_HEAP_BYTES, 2L * length));
     }
 }

@@ -2,7 +2,6 @@ package hypercube.core.vector.spill;
 
 import hypercube.core.shuffle.MemoryBudget;
 
-
 /** What one holder has reserved of a budget. One thread at a time uses it. */
 public final class MemoryReservation implements AutoCloseable {
     /** An operator may keep so much without asking, so that it advances even when there is no memory to be had. */

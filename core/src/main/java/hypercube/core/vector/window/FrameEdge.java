@@ -17,7 +17,7 @@ final class FrameEdge {
 
     private final ColumnCursor keyValues;
     private long[] edges = {};
- private long position;
+    private long position;
 
     FrameEdge(FrameBound bound, boolean isEnd, RetainedRows rows, List<SortKey> order) {
         this.bound = bound;
@@ -33,10 +33,10 @@ final class FrameEdge {
             return isEnd ? ceilings : floors;
         }
         edges = WindowBatch.reused(edges, batch.size());
- if (bound instanceof FrameBound.Range range) {
+        if (bound instanceof FrameBound.Range range) {
             return search(new RangeValues(range.value(), batch.rows()), floors, ceilings);
         }
-        
+
         if (bound instanceof FrameBound.Rows rows) {
             long shifted = batch.firstRow() + rows.offset() + (isEnd ? 1 : 0);
             for (int i = 0; i < edges.length; i++) {
@@ -52,7 +52,7 @@ final class FrameEdge {
     }
 
     private long[] search(RangeValues values, long[] floors, long[] ceilings) {
-        
+
         int passedBelow = isEnd ? 1 : 0;
         for (int i = 0; i < edges.length; i++) {
             position = Math.max(position, floors[i]);

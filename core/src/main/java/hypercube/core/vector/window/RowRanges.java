@@ -10,7 +10,7 @@ final class RowRanges {
     private long firstRow;
     private long[] starts = {0};
     private long[] ends = {};
- private boolean knowsEnds;
+    private boolean knowsEnds;
 
     /** The end of the last range that was looked for, so that a long one is scanned only once. */
     private long knownEnd;
@@ -26,7 +26,7 @@ final class RowRanges {
         marks = batch.values(markColumn).words();
         firstRow = batchStart;
         starts = WindowBatch.reused(starts, batch.size());
- knowsEnds = false;
+        knowsEnds = false;
         for (int i = 0; i < starts.length; i++) {
             start += batchStart + i - start & -marks[i];
             starts[i] = start;
@@ -45,7 +45,7 @@ final class RowRanges {
     /** The row after each range. Only this makes the window read ahead. */
     long[] ends() {
         if (!knowsEnds) {
- knowsEnds = true;
+            knowsEnds = true;
             long batchEnd = firstRow + starts.length;
             knownEnd = knownEnd >= batchEnd ? knownEnd : lookahead.nextMarked(batchEnd);
             ends = WindowBatch.reused(ends, starts.length);

@@ -39,7 +39,7 @@ private final class AggregateTranslator(plan: BaseAggregateExec, clustering: Clu
     val groups = keyAttributes ++ aggregates.values.flatten
     val aggregate = OperatorChain((rows, _, context) => aggregation.open(rows, clusteredKeys, context))
     val sort = Option.when(sortsGroups)(SortTranslator.sorting(groups, keyAttributes.map(SortOrder(_, Ascending))))
-    val operators = Seq(arguments.projection, aggregate) ++ sort :+ ArgumentColumns.project(results, groups)
+    val operators = Seq(arguments.projection, aggregate) ++ sort :+ OperatorChain.project(results, groups)
     GroupingStep(input, operators.reduce(_ andThen _))
   }
 

@@ -4,9 +4,8 @@ import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 
 import hypercube.core.vector.sort.SortKey
-import hypercube.core.vector.{Operator, RowBatch, ValueKind}
+import hypercube.core.vector.ValueKind
 import hypercube.spark.vector.ValueKinds
-import hypercube.spark.vector.expression.CompiledExpression
 import org.apache.spark.sql.catalyst.expressions._
 
 /**
@@ -36,38 +35,10 @@ private final class ArgumentColumns(input: Seq[Attribute], leading: Seq[Expressi
     case computed => AttributeReference("argument", computed.dataType)()
   }
 
-  def projection: OperatorChain = ArgumentColumns.project(columns.toSeq, input)
+  def projection: OperatorChain = OperatorChain.project(columns.toSeq, input)
 }
 
 private object ArgumentColumns {
-  def project(values: Seq[Expression], input: Seq[Attribute]): OperatorChain = {
-    val compiled = values.map(CompiledExpression(_, input))
-    OperatorChain { (rows, partition, context) =>
-      new Operator {
-        private val expressions = compiled.map(_.create(partition, context.checkCancelled))
-        override def next(): RowBatch =
-          Option(rows.next()).map(batch => RowBatch.of(batch.size, expressions.map(_.evaluate(batch)): _*)).orNull
-        override def close(): Unit = rows.close()
-      }
-    }
-  }
-
-  def filter(condition: Expression, input: Seq[Attribute]): OperatorChain = {
-    val compiled = CompiledExpression(condition, input)
-    OperatorChain { (rows, partition, context) =>
-      new Operator {
-        private val test = compiled.create(partition, context.checkCancelled)
-        private val passing = new Array[Int](RowBatch.MOST_ROWS)
-        override def next(): RowBatch = Iterator
-          .continually(rows.next())
-          .takeWhile(_ != null)
-          .map(batch => batch.take(passing, test.select(batch, passing)))
-          .find(_.size > 0)
-          .orNull
-        override def close(): Unit = rows.close()
-      }
-    }
-  }
 
   /** Why these values cannot be hashed or compared, if they cannot. */
   def keyObstacle(keys: Seq[Expression]): Option[String] = keys.collectFirst {

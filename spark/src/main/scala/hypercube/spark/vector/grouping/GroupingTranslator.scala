@@ -1,10 +1,10 @@
 package hypercube.spark.vector.grouping
 
 import hypercube.core.vector.sort.SortOperator
-import hypercube.spark.vector.expression.CompiledExpression
+import org.apache.spark.sql.catalyst.expressions.SortOrder
 import org.apache.spark.sql.execution.aggregate._
 import org.apache.spark.sql.execution.window.{WindowExec, WindowGroupLimitExec}
-import org.apache.spark.sql.execution.{SortExec, SparkPlan, TakeOrderedAndProjectExec}
+import org.apache.spark.sql.execution.{SortExec, SparkPlan}
 
 /** Translates Spark's aggregates, sorts and windows to vector operators that give the same rows. */
 object GroupingTranslator {
@@ -20,12 +20,8 @@ object GroupingTranslator {
         case WindowGroupLimitExec(keys, order, ranking, limit, _, child) =>
           new WindowTranslator(keys, order, child).limit(ranking, limit)
       }
-      .map(unlessObstructed(plan, _))
 
   /** The rows of each partition of its input that a top-k may need. Spark's operator then merges those few. */
-  def topOfEachPartition(top: TakeOrderedAndProjectExec): Either[String, GroupingStep] =
-    unlessObstructed(top, SortTranslator.translate(top.child, top.sortOrder, top.limit.toLong))
-
-  private def unlessObstructed(plan: SparkPlan, step: Either[String, GroupingStep]): Either[String, GroupingStep] =
-    plan.expressions.flatMap(CompiledExpression.obstacle).headOption.fold(step)(Left(_))
+  def topOfEachPartition(input: SparkPlan, order: Seq[SortOrder], limit: Int): Either[String, GroupingStep] =
+    SortTranslator.translate(input, order, limit.toLong)
 }

@@ -32,6 +32,6 @@ private object SortTranslator {
       if (segmentColumns.isEmpty) sorted(input)
       else new SegmentedOperator(input, KeyColumns.of(kinds, segmentColumns: _*), sorted(_))
     }
-    arguments.projection.andThen(sort).andThen(ArgumentColumns.project(columns, arguments.attributes))
+    arguments.projection.andThen(sort).andThen(OperatorChain.project(columns, arguments.attributes))
   }
 }

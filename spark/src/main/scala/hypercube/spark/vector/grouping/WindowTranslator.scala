@@ -26,13 +26,13 @@ private final class WindowTranslator(partitionKeys: Seq[Expression], order: Seq[
     val windows = columns.flatMap(_.collect { case window: WindowExpression => window })
     keyObstacle.orElse(windows.flatMap(obstacle).headOption).toLeft {
       val results = columns.toList.map(_.transformUp { case window: WindowExpression => value(window) })
-      step(ArgumentColumns.project(child.output ++ results, _))
+      step(OperatorChain.project(child.output ++ results, _))
     }
   }
 
   def limit(ranking: Expression, mostRank: Int): Either[String, GroupingStep] = keyObstacle.toLeft {
     val isKept = LessThanOrEqual(add(Ranked(rankings(ranking)), Seq(LongType)).head, Literal(mostRank.toLong))
-    step(columns => ArgumentColumns.filter(isKept, columns).andThen(ArgumentColumns.project(child.output, columns)))
+    step(columns => OperatorChain.filter(isKept, columns).andThen(OperatorChain.project(child.output, columns)))
   }
 
   private def step(above: Seq[Attribute] => OperatorChain): GroupingStep = {

@@ -1,46 +1,35 @@
 package hypercube.spark.vector.grouping;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static scala.jdk.javaapi.CollectionConverters.asJava;
 import static scala.jdk.javaapi.CollectionConverters.asScala;
 
-import hypercube.core.shuffle.MemoryBudget;
-import hypercube.core.vector.Operator;
-import hypercube.core.vector.OperatorContext;
-import hypercube.core.vector.RowBatch;
 import hypercube.spark.LocalSpark;
+import hypercube.spark.batch.SurvivorScanExec;
 import hypercube.spark.vector.Batches;
-import java.io.Serializable;
+import hypercube.spark.vector.pipeline.PlanVectorPipelines;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
-import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
-import org.apache.spark.sql.catalyst.expressions.SortOrder;
+import org.apache.spark.sql.execution.ExpandExec;
 import org.apache.spark.sql.execution.RDDScanExec;
 import org.apache.spark.sql.execution.SQLExecution;
 import org.apache.spark.sql.execution.SparkPlan;
-import org.apache.spark.sql.execution.TakeOrderedAndProjectExec;
 import org.apache.spark.sql.types.DataType;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import scala.Option;
 import scala.collection.immutable.Seq;
 
 /**
@@ -53,8 +42,6 @@ class GroupingAgainstSparkTest {
 
     @TempDir
     Path scratch;
-
-    private final List<String> declined = new ArrayList<>();
 
     static LongStream seeds() {
         return LongStream.iterate(Long.getLong("firstSeed", 0), seed -> seed + 1)
@@ -70,12 +57,17 @@ class GroupingAgainstSparkTest {
             spark.conf().set("spark.sql.ansi.enabled", number % 3 > 0);
             String sql = queries.next();
             SparkPlan plan = spark.sql(sql).queryExecution().executedPlan();
-            long memoryBytes = new long[] {0, 1 << 20, 0, Long.MAX_VALUE}[number % 4];
+            spark.conf().set("spark.hypercube.vectorMemory", new long[] {1, 1 << 20, 1, 0}[number % 4]);
             List<String> expected = outcome(spark, () -> plan);
-            List<String> actual = outcome(spark, () -> withOurOperators(plan, memoryBytes));
+            List<String> actual = outcome(spark, () -> withOurOperators(plan));
             String label = "Seed %d, query %d: %s".formatted(seed, number, sql);
+            if (plan.exists(ExpandExec.class::isInstance)) {
+                // Spark expands row by row, and we do batch by batch.
+                expected = expected.stream().sorted().toList();
+                actual = actual.stream().sorted().toList();
+            }
             assertIterableEquals(expected, actual, label);
-            assertEquals(List.of(), declined, label);
+            assertTrue(reasonsToDecline(plan).stream().allMatch(reason -> reason.contains("38 digits")), label);
         }
     }
 
@@ -90,13 +82,14 @@ class GroupingAgainstSparkTest {
             """)
     void saysWhyItDeclines(String sql, String reason) {
         SparkSession spark = sessionWith(new GroupingQueries(2).rows());
-        withOurOperators(spark.sql(sql).queryExecution().executedPlan(), 0);
+        List<String> declined = reasonsToDecline(spark.sql(sql).queryExecution().executedPlan());
         assertTrue(declined.stream().anyMatch(given -> given.contains(reason)), declined::toString);
     }
 
     /** Without its radix sort and its generated loops, Spark keeps ties and groups in the order in which they came. */
     private static SparkSession sessionWith(List<Row> rows) {
         SparkSession spark = LocalSpark.mendedSession(LocalSpark.session());
+        spark.conf().set("spark.hypercube.vector", true);
         spark.conf().set("spark.sql.adaptive.enabled", false);
         spark.conf().set("spark.sql.codegen.wholeStage", false);
         spark.conf().set("spark.sql.sort.enableRadixSort", false);
@@ -125,80 +118,30 @@ class GroupingAgainstSparkTest {
         }
     }
 
-    private SparkPlan withOurOperators(SparkPlan plan, long memoryBytes) {
-        if (plan instanceof TakeOrderedAndProjectExec top) {
-            GroupingStep step =
-                    GroupingTranslator.topOfEachPartition(top).toOption().get();
-            return top.mapChildren(child -> run(step, child, memoryBytes));
-        }
-        var translation = GroupingTranslator.translate(plan, Clustering.unknown());
-        if (translation.isDefined() && translation.get().isRight()) {
-            return run(translation.get().toOption().get(), plan, memoryBytes);
-        }
-        translation
-                .map(reason -> reason.swap().toOption().get())
-                .filter(reason -> !reason.contains("38 digits"))
-                .foreach(declined::add);
-        return plan.mapChildren(child -> withOurOperators(child, memoryBytes));
+    /** The table is given as survivors, so that its rows need no conversion and every operator above it is ours. */
+    private static SparkPlan withOurOperators(SparkPlan plan) {
+        return new PlanVectorPipelines(input -> true).apply(withSurvivors(plan));
     }
 
-    private SparkPlan run(GroupingStep step, SparkPlan replaced, long memoryBytes) {
-        var task = new Task(step.operators(), types(step.input()), types(replaced), memoryBytes, scratch.toString());
-        var rows = withOurOperators(step.input(), memoryBytes)
-                .execute()
-                .toJavaRDD()
-                .mapPartitionsWithIndex(task::run, true);
-        return new RDDScanExec(
-                replaced.output(),
-                rows.rdd(),
-                "ours",
-                replaced.outputPartitioning(),
-                asScala(List.<SortOrder>of()).toList(),
-                Option.empty());
-    }
-
-    private static Seq<DataType> types(SparkPlan plan) {
-        return asScala(asJava(plan.output()).stream().map(Attribute::dataType).toList())
+    private static SparkPlan withSurvivors(SparkPlan plan) {
+        if (!(plan instanceof RDDScanExec)) {
+            return plan.mapChildren(GroupingAgainstSparkTest::withSurvivors);
+        }
+        Seq<DataType> types = asScala(
+                        asJava(plan.output()).stream().map(Attribute::dataType).toList())
                 .toList();
+        var chunks = plan.execute()
+                .toJavaRDD()
+                .mapPartitions(rows -> asJava(Batches.fromRows(asScala(rows), types)))
+                .map(batch -> Batches.toColumnar(batch, types));
+        return new SurvivorScanExec(plan.output(), chunks.rdd(), plan.outputPartitioning());
     }
 
-    private record Task(
-            OperatorChain operators,
-            Seq<DataType> inputTypes,
-            Seq<DataType> outputTypes,
-            long memoryBytes,
-            String folder)
-            implements MemoryBudget, Serializable {
-
-        Iterator<InternalRow> run(int partition, Iterator<InternalRow> rows) {
-            var batches = Batches.fromRows(asScala(rows), inputTypes);
-            var input = new Operator() {
-                @Override
-                public RowBatch next() {
-                    return batches.hasNext() ? batches.next() : null;
-                }
-
-                @Override
-                public void close() {}
-            };
-            var context = new OperatorContext(
-                    capped(memoryBytes), () -> Path.of(folder, UUID.randomUUID().toString()), () -> {});
-            var results = new ArrayList<InternalRow>();
-            try (Operator output = operators.open(input, partition, context)) {
-                var given = asScala(Stream.generate(output::next)
-                        .takeWhile(Objects::nonNull)
-                        .iterator());
-                Batches.toRows(given, outputTypes).foreach(row -> results.add(row.copy()));
-            }
-            return results.iterator();
-        }
-
-        @Override
-        public boolean tryReserve(long bytes) {
-            return true;
-        }
-
-        @Override
-        public void release(long bytes) {}
+    private static List<String> reasonsToDecline(SparkPlan plan) {
+        var reasons = new ArrayList<String>();
+        GroupingTranslator.translate(plan, Clustering.unknown())
+                .foreach(step -> step.swap().exists(reasons::add));
+        asJava(plan.children()).forEach(child -> reasons.addAll(reasonsToDecline(child)));
+        return reasons;
     }
 }

@@ -28,7 +28,8 @@ final class GroupingQueries {
 
     private static final String KEYS =
             "flag tiny small whole big single real price amount wide widest text bytes day time small%3 upper(text) id%2";
-    private static final String SUMMED = "tiny small big single real price amount wide widest 100/small";
+    private static final String SUMMED =
+            "tiny small big big big single real price amount amount amount wide widest 100/small";
 
     private final SplittableRandom random;
     private final int size;
@@ -83,12 +84,19 @@ final class GroupingQueries {
         return switch (random.nextInt(10)) {
             case 0 -> "SELECT *, array(id) FROM t SORT BY " + order();
             case 1 -> "SELECT * FROM t ORDER BY %s, id LIMIT %s".formatted(order(), oneOf("1 5 1100 5000"));
-            case 2 ->
-                "SELECT * FROM (SELECT *, %s() OVER (%s ORDER BY %s) AS place FROM t) WHERE place <= %s"
-                        .formatted(oneOf("row_number rank dense_rank"), partitioning(), order(), oneOf("1 2 900"));
+            case 2 -> firstOfEachPartition();
             case 3, 4, 5 -> grouping();
             default -> windows();
         };
+    }
+
+    /** Spark makes a top-k of row numbers without partitions, and its top-k breaks ties in no fixed way. */
+    private String firstOfEachPartition() {
+        String ranking = oneOf("row_number rank dense_rank");
+        String partitioning = partitioning();
+        String order = order() + (ranking.equals("row_number") && partitioning.isEmpty() ? ", id" : "");
+        return "SELECT * FROM (SELECT *, %s() OVER (%s ORDER BY %s) AS place FROM t) WHERE place <= %s"
+                .formatted(ranking, partitioning, order, oneOf("1 2 900"));
     }
 
     private String grouping() {
