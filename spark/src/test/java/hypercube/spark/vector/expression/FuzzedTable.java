@@ -68,6 +68,14 @@ final class FuzzedTable {
         }
     }
 
+    /** Gives the first rows each pair of these words, in two columns of BIGINT or of decimals that fit a word. */
+    void putAllPairs(String first, String second, long... words) {
+        for (int pair = 0; pair < words.length * words.length; pair++) {
+            rows.get(pair).setLong(schema.fieldIndex(first), words[pair / words.length]);
+            rows.get(pair).setLong(schema.fieldIndex(second), words[pair % words.length]);
+        }
+    }
+
     /** A value that is not null, as Catalyst holds it. */
     Object value(DataType type) {
         if (type instanceof DecimalType decimal) {

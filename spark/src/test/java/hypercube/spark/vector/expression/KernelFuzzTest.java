@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every kernel against Spark's generated code. {@code -DfirstSeed=100 -Dseeds=50} runs other seeds, and more. */
 @Tag("slow")
@@ -67,6 +68,24 @@ class KernelFuzzTest {
         }));
     }
 
+    /** Chance alone would too seldom bring these calls together with the values at their edges. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "int7 + int8",
+                "int7 - int8",
+                "int7 * int8",
+                "int7 div int8",
+                "int7 % int8",
+                "pmod(int7, int8)",
+                "round(dec16, 1)",
+                "bround(dec16, 1)",
+                "cast(dec16 AS DECIMAL(3))"
+            })
+    void theEdgesOfArithmeticAgreeWithSpark(String sql) {
+        assertTrue(new Round(0).check(sql, new KernelCompiler(() -> {})) >= FEWEST_VALUES);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = ';', textBlock = """
             round(dec16, 1);        bround(dec16, 1)
@@ -95,6 +114,8 @@ class KernelFuzzTest {
             random = new Random(seed);
             String zone = ZONES.get(seed % ZONES.size());
             var table = new FuzzedTable(random, List.of(zone, ZONES.get(random.nextInt(ZONES.size()))));
+            table.putAllPairs("int7", "int8", Long.MIN_VALUE, Long.MAX_VALUE, -1, 0, 1);
+            table.putAllPairs("dec16", "dec17", -25, -15, 15, 25, 99_949, 99_950);
             calls = new FuzzedCalls(random, table);
             sources = ExpressionCheck.Sources.of(table);
             planner = new PlannedExpressions(table.schema, seed % 3 != 2, zone);
