@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.spark.fuzz.Snapshots;
 import java.util.List;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
@@ -54,6 +55,20 @@ class VectorPipelinesTest {
             })
     void raisesNoErrorOfARowThatIsDroppedLater(String query) {
         assertSameRows(query);
+    }
+
+    /** A shard mixes the rows of NULL with those of 0, and here they are too few to be a heavy key. */
+    @ParameterizedTest
+    @ValueSource(strings = {"BIGINT", "STRING"})
+    void groupsShardsAStretchAtATime(String type) {
+        String rows = """
+                SELECT CAST(CASE id %% 40 WHEN 0 THEN 0 WHEN 1 THEN NULL ELSE hash(id) %% 3000 END AS %s) AS owner, id %% 3 AS kind
+                FROM range(60000)""";
+        Snapshots.hold(spark.sql(rows.formatted(type)), 2).createOrReplaceTempView("owned_" + type);
+        Hypercube.expect(spark.sql("SELECT * FROM owned_%1$s a JOIN owned_%1$s b USING (owner)".formatted(type)));
+        String plan = assertSameRows(
+                "SELECT owner, count(*), count(DISTINCT kind) FROM owned_%s GROUP BY owner".formatted(type));
+        assertFalse(plan.contains("Exchange"), plan);
     }
 
     @Test

@@ -96,12 +96,20 @@ public final class SegmentedOperator implements Operator {
         @Override
         public void close() {}
 
+        /** It gallops and reads only single rows, so a key that is computed costs next to nothing. */
         private int endOfLastKey(RowBatch batch) {
-            int end = 0;
-            while (end < batch.size() && keys.equal(previous, previous.size() - 1, batch, end)) {
-                end++;
+            RowBatch last = slice(previous, previous.size() - 1, previous.size());
+            int least = 0;
+            int most = batch.size();
+            while (least < most) {
+                int row = Math.min(2 * least, (least + most) / 2);
+                if (keys.equal(last, 0, slice(batch, row, row + 1), 0)) {
+                    least = row + 1;
+                } else {
+                    most = row;
+                }
             }
-            return end;
+            return least;
         }
     }
 }

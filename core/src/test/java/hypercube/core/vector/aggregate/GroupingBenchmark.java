@@ -5,7 +5,6 @@ import static hypercube.core.vector.ValueKind.EXACT;
 import static hypercube.core.vector.ValueKind.WIDE_DECIMAL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import hypercube.core.shuffle.MemoryBudget;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.tile.WordHash;
 import hypercube.core.vector.BatchColumn;
@@ -18,6 +17,7 @@ import hypercube.core.vector.keys.SegmentedOperator;
 import hypercube.core.vector.sort.SortKey;
 import hypercube.core.vector.sort.SortOperator;
 import hypercube.core.vector.spill.ColumnBuffer;
+import hypercube.core.vector.spill.CountingMemory;
 import hypercube.core.vector.window.FrameBound;
 import hypercube.core.vector.window.WindowFunction;
 import hypercube.core.vector.window.WindowOperator;
@@ -62,15 +62,7 @@ final class GroupingBenchmark {
     private final OperatorContext cramped;
 
     private GroupingBenchmark(Path scratch) {
-        MemoryBudget memory = new MemoryBudget() {
-            @Override
-            public boolean tryReserve(long bytes) {
-                return true;
-            }
-
-            @Override
-            public void release(long bytes) {}
-        };
+        var memory = new CountingMemory();
         roomy = new OperatorContext(
                 memory, () -> scratch.resolve(UUID.randomUUID().toString()), () -> {});
         cramped = new OperatorContext(memory.capped(16 << 20), roomy.scratchFiles(), () -> {});

@@ -10,7 +10,6 @@ import static org.junit.jupiter.api.Assertions.assertIterableEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.core.shuffle.MemoryBudget;
 import hypercube.core.tile.CorruptBlockException;
 import hypercube.core.vector.Operator;
 import hypercube.core.vector.OperatorContext;
@@ -52,8 +51,7 @@ class SpillingOperatorsTest {
     @TempDir
     Path scratch;
 
-    private long heldBytes;
-    private long mostHeldBytes;
+    private final CountingMemory memory = new CountingMemory();
     private int files;
     private long checks;
     private long cancelledAt = Long.MAX_VALUE;
@@ -70,7 +68,7 @@ class SpillingOperatorsTest {
     void givesTheSameRowsInTheSameOrderWhateverTheMemory(Subject subject) {
         List<List<Object>> expected = RandomRows.drain(open(subject, Long.MAX_VALUE), resultKinds(subject));
         assertEquals(0, files);
-        for (long limit : new long[] {0, mostHeldBytes / 3}) {
+        for (long limit : new long[] {0, memory.mostHeldBytes / 3}) {
             files = 0;
             assertIterableEquals(expected, RandomRows.drain(open(subject, limit), resultKinds(subject)));
             assertTrue(files > 0, "It spilled");
@@ -108,7 +106,7 @@ class SpillingOperatorsTest {
     }
 
     private void assertNothingIsLeft() {
-        assertEquals(0, heldBytes);
+        assertEquals(0, memory.heldBytes);
         assertEquals(List.of(), List.of(scratch.toFile().list()));
     }
 
@@ -140,19 +138,6 @@ class SpillingOperatorsTest {
     }
 
     private OperatorContext context(long limit) {
-        var memory = new MemoryBudget() {
-            @Override
-            public boolean tryReserve(long bytes) {
-                heldBytes += bytes;
-                mostHeldBytes = Math.max(mostHeldBytes, heldBytes);
-                return true;
-            }
-
-            @Override
-            public void release(long bytes) {
-                heldBytes -= bytes;
-            }
-        };
         return new OperatorContext(memory.capped(limit), () -> scratch.resolve(String.valueOf(files++)), () -> {
             if (++checks >= cancelledAt) {
                 throw new CancellationException();

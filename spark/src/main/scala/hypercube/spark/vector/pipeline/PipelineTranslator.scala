@@ -5,7 +5,7 @@ import scala.jdk.CollectionConverters._
 import hypercube.core.vector.stream.UnionOperator
 import hypercube.spark.inplace.{KnownPartitioningExec, ShardUnionExec}
 import hypercube.spark.vector.expression.CompiledExpression
-import hypercube.spark.vector.grouping.{Clustering, GroupingStep, GroupingTranslator, OperatorChain}
+import hypercube.spark.vector.grouping.{GroupingStep, GroupingTranslator, OperatorChain}
 import org.apache.spark.sql.catalyst.expressions.{Expression, UserDefinedExpression}
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
@@ -40,7 +40,7 @@ private object PipelineTranslator {
     plan match {
       case PartitionTopExec(order, limit, child) =>
         Some(asStep(paysForBatches = false)(GroupingTranslator.topOfEachPartition(child, order, limit)))
-      case _ => GroupingTranslator.translate(plan, Clustering.unknown).map(asStep(!isOneGroup(plan)))
+      case _ => GroupingTranslator.translate(plan, ShardClustering).map(asStep(!isOneGroup(plan)))
     }
   }
 
