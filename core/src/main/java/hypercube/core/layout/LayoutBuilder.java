@@ -6,6 +6,7 @@ import hypercube.core.exchange.MemoryQueue;
 import hypercube.core.exchange.PeerExchange;
 import hypercube.core.exchange.PriorityThreadPool;
 import hypercube.core.tile.ColumnarRows;
+import hypercube.core.tile.RadixSorter;
 import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.TileBlockReader;
 import hypercube.core.tile.TileBlockWriter;

@@ -1,6 +1,6 @@
 package hypercube.core.vector.sort;
 
-import hypercube.core.layout.RadixSorter;
+import hypercube.core.tile.RadixSorter;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.vector.RowBatch;
 import hypercube.core.vector.ValueKind;

@@ -1,4 +1,4 @@
-package hypercube.core.layout;
+package hypercube.core.tile;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 

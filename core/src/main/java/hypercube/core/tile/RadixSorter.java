@@ -1,4 +1,4 @@
-package hypercube.core.layout;
+package hypercube.core.tile;
 
 import java.util.Arrays;
 
@@ -26,7 +26,7 @@ public final class RadixSorter {
     }
 
     /** @param nulls the rows that count as the least word, or null */
-    void sortBy(long[] byRow, boolean[] nulls) {
+    public void sortBy(long[] byRow, boolean[] nulls) {
         long least = Long.MAX_VALUE;
         for (int row = 0; nulls != null && row < order.length; row++) {
             least = nulls[row] ? least : Math.min(least, byRow[row]);
