@@ -295,6 +295,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Joins that left cores idle](idle-cores.md)
 - [Leaving rows where they lie](in-place.md)
 - [The local join](kernel.md)
+- [Expressions as kernels over words](kernels.md)
 - [Running, and checking, a night that is too large to repeat](large-runs.md)
 - [The last check](last-check.md)
 - [The launcher: builds that never change, and an archive of the libraries only](launcher.md)
@@ -336,5 +337,6 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Storing the layout](storing-the-layout.md)
 - [Telling a client that its connection is gone](stray-clients.md)
 - [Keeping the daemons alive, and quick to notice silence](supervising.md)
+- [One queue for all tests](test-suite.md)
 - [The tile shuffle, and an estimate that is exact](tile-shuffle.md)
 - [What four withdrawals cost the night](withdrawals.md)
