@@ -104,7 +104,7 @@ final class OutgoingLinks {
 
     /** This member has posted all its parts. Where others' are still to be relayed on a link, its own wait for them. */
     synchronized void releaseOwn(Step step) {
-        hurry(link -> link.steps.contains(step) && (grid.width() == 1 || !grid.shareAColumn(self, link.peer)));
+        hurry(link -> link.steps.contains(step) && (!grid.isRelayed() || !grid.shareAColumn(self, link.peer)));
     }
 
     /** Every member has posted all its parts, so those that are yet to be relayed need not wait either. */

@@ -1,6 +1,7 @@
 package hypercube.core.exchange;
 
 import hypercube.core.exchange.PeerFrame.Kind;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -126,6 +127,12 @@ public final class PeerExchange {
         return finish(step, new byte[0], counts -> new byte[0]);
     }
 
+    /** A step that only adds up the members' figures, place by place. */
+    public CompletableFuture<long[]> addUp(Step step, long[] figures) {
+        return finish(step, encode(figures), some -> encode(sum(some, figures.length)))
+                .thenApply(delivery -> sum(List.of(delivery.counts()), figures.length));
+    }
+
     /**
      * Tells every member, this one included. A member hears another's notices in the order in which they were given.
      *
@@ -247,6 +254,18 @@ public final class PeerExchange {
         links.releaseAll(step);
         links.flush();
         inbox.expect(total.parts()[self], total.counts());
+    }
+
+    private static byte[] encode(long[] figures) {
+        var out = new ByteWriter();
+        Arrays.stream(figures).forEach(out::number);
+        return out.toArray();
+    }
+
+    private static long[] sum(List<byte[]> encoded, int length) {
+        long[] sums = new long[length];
+        encoded.stream().map(ByteReader::new).forEach(in -> Arrays.setAll(sums, at -> sums[at] + in.number()));
+        return sums;
     }
 
     private int rootOf(Step step) {

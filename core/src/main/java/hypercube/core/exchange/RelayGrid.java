@@ -16,6 +16,10 @@ public record RelayGrid(int members, int width) {
         return new RelayGrid(members, members <= mostDirectMembers ? 1 : (int) Math.ceil(Math.sqrt(members)));
     }
 
+    public boolean isRelayed() {
+        return width > 1;
+    }
+
     /** A pair's frames all take the same route, and so stay in order. Where the last row is short, the one above stands in. */
     public int nextHop(int from, int to) {
         if (shareAColumn(from, to)) {

@@ -6,6 +6,7 @@ import hypercube.core.exchange.PriorityThreadPool;
 import hypercube.core.layout.KeySelection;
 import hypercube.core.layout.LocalLayout;
 import hypercube.core.tile.ColumnarRows;
+import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -35,6 +36,10 @@ public final class SemiJoinReducer {
     /** No count has the bytes of the last counts' way up the tree and down again, or those of the release. */
     private static final int CLOSING_TRIPS = 3;
 
+    /** The order to measure goes down the tree, and the sizes up and down. */
+    private static final int MEASURING_TRIPS = 3;
+
+    private static final int MEASURING_STEP = Integer.MAX_VALUE;
     private static final int CHUNK_ROWS = 1 << 16;
     private static final int CHUNK_STRING_BYTES = 4 << 20;
 
@@ -52,6 +57,9 @@ public final class SemiJoinReducer {
     private final MemoryQueue bitmapMemory;
 
     private final MemoryQueue maskMemory;
+
+    /** @param networkBytes about what adding them up has put on the wire */
+    public record StringSizes(long[] bytes, long networkBytes) implements Serializable {}
 
     /** Runs one shard's part of a pass, and may stop it by force once it is cancelled, since one row can take for ever. */
     public interface Watcher {
@@ -139,8 +147,23 @@ public final class SemiJoinReducer {
         };
     }
 
-    /** What the strings in these columns of an atom's survivors take, in all of this member's shards. */
-    public long stringBytes(long id, int atom, int[] columns) {
+    /**
+     * What the strings of some atoms' survivors take, in all shards. Every member must be told to do this, and only once.
+     *
+     * @param columns for each of those atoms
+     */
+    public CompletableFuture<StringSizes> stringBytes(long id, int[] atoms, int[][] columns) {
+        long[] own = new long[atoms.length];
+        return CompletableFuture.completedFuture(id)
+                .thenCompose(this::ended)
+                .thenCompose(result -> pool.newAccount()
+                        .forEach(own.length, at -> own[at] = ownStringBytes(id, atoms[at], columns[at])))
+                .thenCompose(measured -> exchange.addUp(new PeerExchange.Step(id, MEASURING_STEP), own))
+                .thenApply(
+                        sums -> new StringSizes(sums, MEASURING_TRIPS * exchange.treeBytes(Long.BYTES * sums.length)));
+    }
+
+    private long ownStringBytes(long id, int atom, int[] columns) {
         Reduction reduction = find(id);
         int copy = reduction.outcome.join().atoms().get(atom).copy();
         return reduction.tables.reading(() -> IntStream.range(0, layout.places())

@@ -138,10 +138,17 @@ private final class LayoutGeneration(
   }
 
   /** By atom, the bytes of the strings that the survivors of a reduction which has ended have in these columns. */
-  def stringBytes(reduction: Long, columns: Map[Int, Array[Int]]): Map[Int, Long] = {
-    val sets = columns.toSeq.map { case (atom, own) => SurvivorSet(id, reduction, atom, own) }
-    val replies = executors.indices.filter(_ => sets.nonEmpty).map(ask[Seq[Long]](_, LayoutCommand.Measure(sets)))
-    sets.map(_.atom).zip(replies.map(_.get()).transpose.map(_.sum)).toMap.withDefaultValue(0)
+  def stringBytes(reduction: Long, columns: Map[Int, Array[Int]], query: QueryListener): Map[Int, Long] = {
+    val atoms = columns.keys.toArray
+    val bytes =
+      if (atoms.isEmpty) Array.emptyLongArray
+      else {
+        val command = LayoutCommand.Measure(reduction, atoms, atoms.map(columns))
+        val sizes = ask[SemiJoinReducer.StringSizes](leaderOf(reduction), command).get()
+        query.sent(0, sizes.networkBytes)
+        sizes.bytes
+      }
+    atoms.zip(bytes).toMap.withDefaultValue(0)
   }
 
   def release(reduction: Long): Unit =

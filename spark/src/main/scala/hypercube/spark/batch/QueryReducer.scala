@@ -154,7 +154,7 @@ private[spark] final class QueryReducer(
       }
     progress.measured(run.ofCover.foldLeft(run.result.figures)(_ plus _.figures.withoutRows))
     listener.sent(0, (run.ofCover.toSeq :+ run.result).map(_.networkBytes).sum)
-    val stringBytes = releasedOnFailure(reduction)(generation.stringBytes(run.id, planner.wideColumns))
+    val stringBytes = releasedOnFailure(reduction)(generation.stringBytes(run.id, planner.wideColumns, listener))
     val survivors = new Survivors(runtime, planner, reduction, run, stringBytes)
     scope.hold(survivors.lease)
     val cellBytes = if (TaskPages.suffice(opened, runtime)) singleCellBytes else -1

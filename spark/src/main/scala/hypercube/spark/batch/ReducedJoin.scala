@@ -96,8 +96,7 @@ private[spark] final class SingleCellBlock private[batch] (
     listener.announce()
     survivors.lease.onRelease(progress.enter("done"))
     if (mayBeLost) survivors.lease.onRelease {
-      ledger.dropped()
-      runtime.tellAll(ExecutorCommand.Drop(account.ledger))
+      runtime.tell(ledger.drop(), ExecutorCommand.Drop(account.ledger))
     }
     () => {
       val running = Option(runtime.context.getLocalProperty(SQLExecution.EXECUTION_ID_KEY))

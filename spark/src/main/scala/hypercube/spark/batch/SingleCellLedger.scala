@@ -33,6 +33,9 @@ private final class SingleCellLedger(
   /** The executors that have kept each input. Some may have been lost since. */
   private val keepers = mutable.Map.empty[Int, Set[String]].withDefaultValue(Set.empty)
 
+  /** The executors on which a task has asked for rows. No other has anything to delete. */
+  private val visited = mutable.Set.empty[String]
+
   /** How often each reader has been charged for each input. */
   private val fetches = mutable.Map.empty[(Long, Int), Int].withDefaultValue(0)
 
@@ -43,12 +46,14 @@ private final class SingleCellLedger(
   override def answer(request: DriverRequest): Any = synchronized {
     request match {
       case DriverRequest.PlaceCell(task, reader) =>
+        visited += task.executor
         if (keepers.nonEmpty && keepers.values.forall(_(task.executor))) redirector.accepted()
         val isLastFetch = mayBeLost && chargedRows(reader) > 0 && !keepers.values.exists(_(task.executor))
         !(isLastFetch && !trusted(task.executor) && redirector.redirect(task, trusted))
       case DriverRequest.ChargeSurvivors(_, _, _, reader) if mayBeLost && dataErrors.contains(reader) =>
         FailureReply(dataErrors(reader))
       case DriverRequest.ChargeSurvivors(task, input, rows, reader) =>
+        visited += task.executor
         keepers(input) -= task.executor
         val isAffordable = !mayBeLost || chargedRows(reader) + rows <= 1.5 * estimate.rows
         // A third fetch of one input would take what is in reserve for the others.
@@ -73,8 +78,11 @@ private final class SingleCellLedger(
     }
   }
 
-  /** The run has ended, and the executors delete what they have kept. */
-  def dropped(): Unit = synchronized(keepers.clear())
+  /** The run has ended. Gives the executors that must delete what they have kept. */
+  def drop(): Set[String] = synchronized {
+    keepers.clear()
+    visited.toSet
+  }
 
   override def progress: Double = 0
 

@@ -24,6 +24,7 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
 
   private val handlers = new ConcurrentHashMap[Int, WeakReference[RequestHandler]]().asScala
   private val layoutBytes = new ConcurrentHashMap[Int, Map[String, Long]]().asScala
+  private val peers = new PeerDirectory(this)
   private val rpc = new RpcEndpoints.Driver(SparkEnv.get, answer)
 
   /** The executors that accept commands, each with the bytes of memory that Spark manages there. */
@@ -100,9 +101,11 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
   }
 
   /** Sends the command to every executor, and returns the future answers. */
-  def tellAll(command: ExecutorCommand): Seq[Future[Array[Byte]]] = {
+  def tellAll(command: ExecutorCommand): Seq[Future[Array[Byte]]] = tell(executorMemory.keySet, command)
+
+  def tell(executors: => Set[String], command: ExecutorCommand): Seq[Future[Array[Byte]]] = {
     val bytes = MessageSerializer.write(command)
-    if (context.isStopped) Nil else executorMemory.keys.toSeq.map(rpc.ask(_, bytes))
+    if (context.isStopped) Nil else executors.toSeq.map(rpc.ask(_, bytes))
   }
 
   /** Sends the command to every executor, and returns the answers that come within the timeout. */
@@ -125,7 +128,8 @@ private[spark] final class DriverRuntime private (val context: SparkContext) {
     val reply = Try {
       val (round, request) = MessageSerializer.read[(Int, DriverRequest)](bytes)
       val handler = handlers.get(round).flatMap(weak => Option(weak.get))
-      handler.getOrElse(throw new IllegalStateException(s"Round $round has ended")).answer(request)
+      if (request == DriverRequest.ListPeers) peers.list()
+      else handler.getOrElse(throw new IllegalStateException(s"Round $round has ended")).answer(request)
     } match {
       case Success(later: Future[_]) => later
       case now => Future.fromTry(now)

@@ -15,13 +15,15 @@ final class JoinProgress(round: Int) {
   private var ledger: Option[JoinLedger] = None
   private var reduction = (0L, 0)
   private var remoteFraction = 0.0
+  private var overheadBytes = 0L
   private var notes = Seq.empty[String]
   private var isCharged = false
 
   def estimate: Option[JoinEstimate] = synchronized(planned.map(_.after(reduction._1, reduction._2, notes.asJava)))
 
-  /** The tiles that went from one executor to another, if cells lie as evenly as their mappers. */
-  def networkBytes: Long = (report.fold(0L)(_.bytes) * synchronized(remoteFraction)).toLong
+  /** The tiles that went from one executor to another, if cells lie as evenly as their mappers, and their overhead. */
+  def networkBytes: Long =
+    (report.fold(0L)(_.bytes) * synchronized(remoteFraction)).toLong + synchronized(overheadBytes)
 
   def addNote(note: String): Unit = synchronized(notes :+= note)
 
@@ -68,6 +70,8 @@ final class JoinProgress(round: Int) {
 
   /** For a round whose estimate may be loose, so that it must not be held against a limit. */
   private[driver] def chargesByTasks(): Unit = synchronized { isCharged = true }
+
+  private[driver] def addOverhead(bytes: Long): Unit = synchronized(overheadBytes += bytes)
 
   private[driver] def spreadOver(executors: Int): Unit = synchronized { remoteFraction = 1 - 1.0 / executors }
 

@@ -196,7 +196,8 @@ private[spark] final class MultiwayJoinExecution(
         inputs.scan.partitions,
         scanTask,
         descriptor,
-        onClaim)
+        onClaim,
+        progress.addOverhead)
     runtime.open(id, handler)
     lease.onRelease(handler.dropped())
     new JoinRdd(inputs.scan, descriptor, ready.joinScheduler.partitions, handler)

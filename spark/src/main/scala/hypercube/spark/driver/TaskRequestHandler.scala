@@ -16,6 +16,7 @@ import org.apache.spark.sql.hypercube.SparkSchedulerState
  *
  * @param scanTask the map pass. Spark keeps its broadcast key filters only for as long as it is held here
  * @param onClaim is told of each request for work, and how long the slice before it waited for tiles
+ * @param onOverhead is told of bytes that fetches have put on the wire beside the tiles
  */
 private final class TaskRequestHandler(
     joinScheduler: JoinStageScheduler,
@@ -24,7 +25,8 @@ private final class TaskRequestHandler(
     partitions: Array[Partition],
     scanTask: ScanTaskDescriptor,
     descriptor: JoinTaskDescriptor,
-    onClaim: Long => Unit)
+    onClaim: Long => Unit,
+    onOverhead: Long => Unit)
     extends RequestHandler {
   private var outputs = mapped.outputs.sortBy(_.server.executor).toArray
   private var version = 0
@@ -50,7 +52,8 @@ private final class TaskRequestHandler(
   @volatile private var exhaustion: Option[SchedulerReply.Exhausted] = None
 
   override def answer(request: DriverRequest): Any = request match {
-    case DriverRequest.NextSlices(attempt, held, most, fetchMillis) =>
+    case DriverRequest.NextSlices(attempt, held, most, fetchMillis, overheadBytes) =>
+      onOverhead(overheadBytes)
       exhaustion.getOrElse[SchedulerReply](joinScheduler.claim(attempt, held.map(Int.box).toSet.asJava)) match {
         case exhausted: SchedulerReply.Exhausted =>
           exhaustion = Some(exhausted)

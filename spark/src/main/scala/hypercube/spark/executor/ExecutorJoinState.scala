@@ -4,6 +4,7 @@ import java.lang.ref.SoftReference
 import java.nio.file.Path
 import java.util.{BitSet, Collections, WeakHashMap}
 import java.util.concurrent.{CancellationException, ConcurrentHashMap}
+import java.util.concurrent.atomic.LongAdder
 
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
@@ -27,9 +28,19 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
   private val segments = new ConcurrentHashMap[Long, Unit]().asScala
   private val heldGroups = mutable.Map.empty[Int, HeldGroup]
   @volatile private var located = MapOutputLocations(-1, Some(Array.empty), None)
+  @volatile private var routes: Option[Map[String, TileRoute]] = None
   @volatile private var dropped = false
 
   private[executor] val cellInputs = new CellInputStore(() => scratchFile())
+
+  /** As in [[DriverRequest.NextSlices]], which takes it to the driver. */
+  private[executor] val overheadBytes = new LongAdder
+
+  /** By mapper. It must not be called before the outputs have been located. */
+  private[executor] def tileRoutes: Map[String, TileRoute] = {
+    if (routes.isEmpty) routes = Some(runtime.tileRelay.routes(id, outputs.map(_.server).toSet))
+    routes.get
+  }
 
   private[executor] def buffers: ShuffleBuffers = runtime.buffers
 
@@ -70,7 +81,9 @@ final class ExecutorJoinState private[executor] (val id: Int, runtime: ExecutorR
     synchronized {
       val answer =
         runtime
-          .ask[Assignment](id, DriverRequest.NextSlices(attempt, heldGroups.keys.toArray, most, fetchMillis))
+          .ask[Assignment](
+            id,
+            DriverRequest.NextSlices(attempt, heldGroups.keys.toArray, most, fetchMillis, overheadBytes.sumThenReset()))
       val next = PartialFunction.condOpt(answer.reply) { case work: SchedulerReply.Work =>
         val held = heldGroups.getOrElseUpdate(work.group, new HeldGroup(open(work.manifest)))
         held.users += 1

@@ -1,22 +1,21 @@
 package hypercube.spark.executor
 
-import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, ScheduledThreadPoolExecutor, ThreadFactory}
+import java.util.concurrent.{ConcurrentHashMap, ScheduledThreadPoolExecutor, ThreadFactory}
 
 import scala.concurrent.{ExecutionContext, Future}
-import scala.concurrent.duration._
 import scala.jdk.CollectionConverters._
 import scala.jdk.FutureConverters._
 import scala.util.{Success, Try}
 
-import hypercube.core.exchange.{ByteWriter, MemoryQueue, MessageReceipt, PriorityThreadPool}
+import hypercube.core.exchange.{MemoryQueue, PriorityThreadPool}
 import hypercube.core.shuffle.MemoryBudget
-import hypercube.core.tile.{ColumnarRows, TileBlockWriter}
+import hypercube.core.tile.ColumnarRows
 import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.SparkEnv
-import org.apache.spark.sql.hypercube.{ExecutorStorage, PeerAddress, PeerEndpoint}
+import org.apache.spark.sql.hypercube.ExecutorStorage
 
 /**
- * The layouts that this executor is a member of, and its connections to other executors. Each building of a layout, its
+ * The layouts that this executor is a member of. Each building of a layout, its
  * generation, has a number, and every command and message names it.
  */
 private final class ExecutorLayouts(
@@ -25,8 +24,6 @@ private final class ExecutorLayouts(
     memory: MemoryBudget,
     threads: ThreadFactory) {
   private val members = new ConcurrentHashMap[Int, LayoutMember]().asScala
-  private var endpoint: Option[PeerEndpoint] = None
-  private val unreachable = new ConcurrentHashMap[PeerAddress, Deadline]().asScala
   private val pool = new PriorityThreadPool(runtime.cores, threads)
   private val timer = new ScheduledThreadPoolExecutor(1, threads)
   timer.setRemoveOnCancelPolicy(true)
@@ -56,44 +53,25 @@ private final class ExecutorLayouts(
       .filter(member => member.holds(shard) && !member.hasFiles)
       .flatMap(member => Try(member.survivors(set, shard)).toOption)
 
-  /**
-   * The survivors in some of a member's shards, as blocks whose tile is their shard.
-   *
-   * If the member cannot be reached, they come by way of the driver. The fault may well be at this end, where Spark goes
-   * on starting tasks, and then no new layout would help.
-   */
-  def fetch(member: PeerAddress, set: SurvivorSet, shards: Array[Int]): CompletableFuture[Array[Byte]] =
-    if (member.executor == env.executorId) CompletableFuture.completedFuture(set).thenApply(pack(_, shards))
-    else if (unreachable.get(member).exists(_.hasTimeLeft())) relayed(set, shards)
-    else {
-      val direct = peers.ask(member, set.generation, isRequest = true, MessageSerializer.write((set, shards)))
-      direct.exceptionallyCompose { _ =>
-        unreachable.filterInPlace((_, until) => until.hasTimeLeft())
-        unreachable(member) = ExecutorLayouts.RelayTime.fromNow
-        relayed(set, shards)
-      }
-    }
+  def member(generation: Int): LayoutMember = members(generation)
 
   def close(): Unit = {
     members.values.foreach(_.close())
-    synchronized(endpoint).foreach(_.close())
     pool.close()
     timer.shutdownNow()
   }
 
   private def start(generation: Int, command: LayoutCommand): Future[Any] = command match {
-    case LayoutCommand.Listen =>
-      Future(if (env.executorId == "driver") PeerAddress(env.executorId, "", 0) else peers.address)(
-        runtime.waitingThreads)
+    case LayoutCommand.Listen => Future(runtime.peers.address)(runtime.waitingThreads)
     case open: LayoutCommand.Open =>
       val member = new LayoutMember(
         open,
-        PeerEndpoint.grid(env.conf, open.members.size),
+        runtime.peers.grid(open.members.size),
         timer,
         pool,
         new LayoutSpace(memory.capped(open.heapBytes), runtime.storage),
         workspace,
-        peers.ask(_, generation, isRequest = false, _).thenApply(receipt => MessageReceipt.values()(receipt(0).toInt))
+        runtime.peers.send(_, generation, _)
       )
       members(generation) = member
       member.exchange.broken.whenCompleteAsync(
@@ -106,8 +84,8 @@ private final class ExecutorLayouts(
     case LayoutCommand.DropTable(id) => Future.successful(members(generation).drop(id))
     case reduce: LayoutCommand.Reduce => members(generation).reduce(reduce).asScala
     case release: LayoutCommand.Release => Future.successful(members(generation).release(release))
-    case LayoutCommand.Pack(set, shard) => Future(pack(set, Array(shard)))(runtime.waitingThreads)
-    case LayoutCommand.Measure(sets) => Future(sets.map(members(generation).stringBytes))(runtime.waitingThreads)
+    case LayoutCommand.Pack(set, shard) => Future(runtime.survivors.pack(set, Array(shard)))(runtime.waitingThreads)
+    case measure: LayoutCommand.Measure => members(generation).measure(measure).asScala
     case LayoutCommand.Close => Future.successful(members.remove(generation).foreach(_.close()))
   }
 
@@ -120,41 +98,4 @@ private final class ExecutorLayouts(
     val reason = ExceptionUtils.getRootCauseMessage(failure)
     runtime.ask[Any](generation, DriverRequest.LayoutBroken(reason, cutOff(member)))
   }
-
-  private def peers: PeerEndpoint = synchronized {
-    endpoint = endpoint.orElse(Some(new PeerEndpoint(env, answer)))
-    endpoint.get
-  }
-
-  private def answer(generation: Int, isRequest: Boolean, message: Array[Byte]): Future[Array[Byte]] =
-    if (isRequest) {
-      Future((pack _).tupled(MessageSerializer.read[(SurvivorSet, Array[Int])](message)))(runtime.waitingThreads)
-    } else {
-      Future.delegate {
-        members(generation).exchange
-          .receive(message)
-          .thenApply[Array[Byte]](receipt => Array(receipt.ordinal.toByte))
-          .asScala
-      }(ExecutionContext.parasitic)
-    }
-
-  /** One shard at a time, so that the driver holds little. */
-  private def relayed(set: SurvivorSet, shards: Array[Int]): CompletableFuture[Array[Byte]] =
-    CompletableFuture.supplyAsync(
-      () => shards.flatMap(shard => runtime.ask[Array[Byte]](set.generation, DriverRequest.RelaySurvivors(set, shard))),
-      runtime.waitingThreads)
-
-  private def pack(set: SurvivorSet, shards: Array[Int]): Array[Byte] = {
-    val (writer, blocks, columns) = (new TileBlockWriter, new ByteWriter, set.columns.indices.toArray)
-    for (shard <- shards; rows <- members(set.generation).survivors(set, shard)) {
-      blocks.append(writer.write(shard, rows, columns, Array.range(0, rows.size), new Array(rows.size), 0, rows.size))
-    }
-    blocks.toArray
-  }
-}
-
-private object ExecutorLayouts {
-
-  /** For so long after a fetch has failed, no task waits for that member's silence again. */
-  private val RelayTime = 1.minute
 }

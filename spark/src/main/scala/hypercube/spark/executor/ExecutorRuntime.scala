@@ -49,6 +49,10 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     shared.lasting.capped(ExecutorRuntime.layoutBytes(ExecutorStorage.poolBytes(env))),
     daemons("layout"))
 
+  private[executor] val peers = new ExecutorPeers(env, this)
+  private[executor] val survivors = new SurvivorTransport(this)
+  private[executor] val tileRelay = new TileRelay(this)
+
   /** It takes commands as soon as it exists, so it comes last. */
   private val rpc = new RpcEndpoints.Executor(env, command => handle(MessageSerializer.read[ExecutorCommand](command)))
 
@@ -93,6 +97,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
     case ExecutorCommand.RemoveShuffle(id) =>
       Future { files.removeAll(id); Array.emptyByteArray }(waitingThreads)
     case ExecutorCommand.ForLayout(generation, own) => layouts.handle(generation, own)
+    case ExecutorCommand.Listen => Future(MessageSerializer.write(peers.address))(waitingThreads)
     case ExecutorCommand.MeasureDisk => Future(MessageSerializer.write(storage.freeSpace))(waitingThreads)
   }
 
@@ -134,6 +139,7 @@ final class ExecutorRuntime private (private val env: SparkEnv) {
 
   private def close(): Unit = {
     layouts.close()
+    peers.close()
     Seq(passThreads, waitingThreads).foreach(_.shutdownNow())
   }
 }

@@ -43,6 +43,7 @@ private final class LayoutMember(
   private val storage = newStorage()
   private val added = new ConcurrentHashMap[Int, LayoutMember.AddedTable]().asScala
   private val reducer = new CompletableFuture[SemiJoinReducer]
+  private val measurements = new ConcurrentHashMap[Long, CompletableFuture[SemiJoinReducer.StringSizes]]().asScala
   @volatile private var base: LayoutCommand.Build = _
 
   /** The member to do without, if the exchange has broken because one could not be reached. */
@@ -65,13 +66,9 @@ private final class LayoutMember(
       val outcome =
         if (tables.size == addedTables.size) reducer.join().reduce(id, plan, tables.asJava)
         else CompletableFuture.failedFuture[ReductionResult](new NoSuchElementException("A table has been dropped"))
-      outcome.whenComplete { (_, thrown) =>
-        for (failure <- Option(thrown).map(ExceptionUtils.getRootCause)
-          if !failure.isInstanceOf[CancellationException]) {
-          release(LayoutCommand.Release(id, failure.toString))
-        }
-      }
+      releaseOnFailure(id, outcome)
     case LayoutCommand.Release(id, reason) => reducer.join().release(id, new CancellationException(reason))
+    case measure: LayoutCommand.Measure => addUpStrings(measure)
     case other => throw new IllegalArgumentException(s"$other is no notice")
   }
 
@@ -120,6 +117,15 @@ private final class LayoutMember(
 
   def release(command: LayoutCommand.Release): Unit = exchange.announce(command.id, MessageSerializer.write(command))
 
+  def measure(command: LayoutCommand.Measure): CompletableFuture[SemiJoinReducer.StringSizes] = {
+    val sums = new CompletableFuture[SemiJoinReducer.StringSizes]
+    measurements(command.id) = sums
+    exchange.announce(command.id, MessageSerializer.write(command))
+    sums
+  }
+
+  def addresses: Seq[PeerAddress] = open.members
+
   def holds(shard: Int): Boolean = reducer.isDone && assignment.owner(shard) == open.self
 
   def hasFiles: Boolean = storage.hasFiles || added.values.exists(_.storage.hasFiles)
@@ -130,18 +136,28 @@ private final class LayoutMember(
     reducer.join().survivors(set.reduction, set.atom, shard, set.keys, set.columns).asScala
   }
 
-  /** It may wait as [[survivors]] does. */
-  def stringBytes(set: SurvivorSet): Long = {
-    reducer.join().ended(set.reduction).get()
-    reducer.join().stringBytes(set.reduction, set.atom, set.columns)
-  }
-
   def close(): Unit = {
     val cause = new CancellationException("The layout has been closed")
     exchange.close(cause)
     reducer.completeExceptionally(cause)
     added.keys.foreach(drop)
     storage.close()
+  }
+
+  private def releaseOnFailure(reduction: Long, outcome: CompletableFuture[_]): Unit =
+    outcome.whenComplete { (_, thrown) =>
+      for (failure <- Option(thrown).map(ExceptionUtils.getRootCause) if !failure.isInstanceOf[CancellationException]) {
+        release(LayoutCommand.Release(reduction, failure.toString))
+      }
+    }
+
+  private def addUpStrings(command: LayoutCommand.Measure): Unit = {
+    val sums = reducer.join().stringBytes(command.id, command.atoms, command.columns)
+    releaseOnFailure(command.id, sums)
+    for (asked <- measurements.remove(command.id)) {
+      sums.whenComplete((bytes, failure) =>
+        if (failure == null) asked.complete(bytes) else asked.completeExceptionally(failure))
+    }
   }
 
   /** A damaged file ends this generation of the layout on every member, and the driver has it built again. */

@@ -44,8 +44,8 @@ object LayoutCommand {
   /** Goes to the member that was told to reduce, which tells the others. */
   final case class Release(id: Long, reason: String) extends LayoutCommand
 
-  /** Goes to every member. Answered with the bytes that each set's strings have there. */
-  final case class Measure(survivors: Seq[SurvivorSet]) extends LayoutCommand
+  /** Goes the same way, once for a reduction at most. Answered with the sizes of its survivors' strings. */
+  final case class Measure(id: Long, atoms: Array[Int], columns: Array[Array[Int]]) extends LayoutCommand
 
   /** Answered with the blocks of one shard's survivors. */
   final case class Pack(survivors: SurvivorSet, shard: Int) extends LayoutCommand
@@ -92,4 +92,6 @@ final case class SurvivorSet(
     keys: KeySelection = KeySelection.ALL)
 
 /** Which executors hold the survivors. They have the shards in turn. */
-final case class SurvivorLocation(survivors: SurvivorSet, members: Seq[PeerAddress])
+final case class SurvivorLocation(survivors: SurvivorSet, members: Seq[PeerAddress]) {
+  def ownerOf(shard: Int): PeerAddress = members(shard % members.size)
+}

@@ -33,10 +33,14 @@ object DriverRequest {
 
   /**
    * Asks the join's scheduler for up to `most` slices, and is answered by an [[Assignment]]. `fetchMillis` is how long
-   * the attempt's last slices waited for their tiles.
+   * the attempt's last slices waited for their tiles. `overheadBytes` is what the executor's fetches have lately put on
+   * the wire beside the tiles themselves: requests, envelopes and second hops.
    */
-  final case class NextSlices(attempt: TaskAttempt, held: Array[Int], most: Int, fetchMillis: Long)
+  final case class NextSlices(attempt: TaskAttempt, held: Array[Int], most: Int, fetchMillis: Long, overheadBytes: Long)
       extends DriverRequest
+
+  /** Answered with the `PeerAddress` of every executor, in the order of the relay grid. */
+  case object ListPeers extends DriverRequest
 
   /** Asks for a fresh copy of the [[JoinTaskDescriptor]]. */
   case object Descriptor extends DriverRequest
@@ -126,6 +130,9 @@ object ExecutorCommand {
   final case class RemoveShuffle(shuffle: Int) extends ExecutorCommand
 
   final case class ForLayout(generation: Int, command: LayoutCommand) extends ExecutorCommand
+
+  /** Answered with the executor's `PeerAddress`. */
+  case object Listen extends ExecutorCommand
 
   /** Answered with the executor's free scratch space. */
   case object MeasureDisk extends ExecutorCommand

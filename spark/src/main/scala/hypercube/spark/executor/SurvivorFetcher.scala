@@ -5,7 +5,7 @@ import java.util.concurrent.{CompletableFuture, ExecutionException, TimeoutExcep
 import scala.annotation.tailrec
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
-import scala.util.{Failure, Success, Try}
+import scala.util.{Failure, Try}
 
 import hypercube.core.layout.KeySelection
 import hypercube.core.tile.{ColumnarRows, TileBlock, TileBlockReader}
@@ -24,7 +24,8 @@ import org.apache.spark.sql.hypercube.{PeerAddress, SparkSchedulerState}
 final class SurvivorFetcher(handler: Int, atom: Int, keys: KeySelection, columnCount: Int, task: TaskContext) {
   private val runtime = ExecutorRuntime.here
   private val arrived = mutable.SortedMap.empty[Int, Seq[TileBlock]]
-  private var remote = Seq.empty[TileBlock]
+  private var remoteRows = 0L
+  private var networkBytes = 0L
 
   /** A chunk at a time. A shard that is here is read as the chunks are wanted, and is never packed. */
   def chunks(shard: Int): Iterator[ColumnarRows] =
@@ -46,11 +47,8 @@ final class SurvivorFetcher(handler: Int, atom: Int, keys: KeySelection, columnC
 
   private def read(blocks: Seq[TileBlock]) = TileBlockReader.read(blocks.asJava, Array.range(0, columnCount), 0)
 
-  private def bytesOf(blocks: Seq[TileBlock]): Long = blocks.map(_.header.length.toLong).sum
-
-  private def reportRemote(areEstimated: Boolean): Unit = if (remote.nonEmpty) {
-    val otherRows = if (areEstimated) 0 else remote.map(_.header.rows.toLong).sum
-    runtime.ask[Any](handler, DriverRequest.SurvivorsMoved(otherRows, bytesOf(remote)))
+  private def reportRemote(areEstimated: Boolean): Unit = if (networkBytes > 0) {
+    runtime.ask[Any](handler, DriverRequest.SurvivorsMoved(if (areEstimated) 0 else remoteRows, networkBytes))
   }
 
   @tailrec private def fetch(shards: Seq[Int]): Unit = if (shards.nonEmpty) {
@@ -68,36 +66,41 @@ final class SurvivorFetcher(handler: Int, atom: Int, keys: KeySelection, columnC
 
   /** The task's own executor comes last, since its shards are packed on this thread. */
   private def fetchFrom(location: SurvivorLocation, shards: Seq[Int]): Unit = {
-    val requests = shards
-      .groupBy(shard => location.members(shard % location.members.size))
+    val requests = runtime.survivors
+      .route(location, shards)
       .toSeq
-      .sortBy { case (member, _) => isHere(member) }
-      .map { case (member, own) => (member, own, runtime.layouts.fetch(member, location.survivors, own.toArray)) }
+      .sortBy { case (member, _) => runtime.peers.isHere(member) }
+      .map { case (member, own) => (member, own, runtime.survivors.fetch(member, location, own.toArray)) }
     for ((member, own, reply) <- requests; outcome <- await(reply, location)) {
-      outcome.map(SurvivorFetcher.blocksIn) match {
-        case Success(blocks) =>
-          val byShard = blocks.groupBy(_.header.tile)
-          arrived ++= own.map(shard => shard -> byShard.getOrElse(shard, Nil))
-          if (!isHere(member)) remote ++= blocks
-        case Failure(cause) =>
-          val reason = s"Executor ${member.executor} gave no survivors: ${ExceptionUtils.getRootCauseMessage(cause)}"
-          runtime.ask[Any](handler, DriverRequest.SurvivorsUnreadable(location.survivors, member.executor, reason))
-      }
+      outcome.map(keep(location, own, _)).failed.foreach(reportUnreadable(location, member, _))
     }
+  }
+
+  private def keep(location: SurvivorLocation, shards: Seq[Int], fetched: FetchedSurvivors): Unit = {
+    val byShard = fetched.packed.toSeq.flatMap(SurvivorFetcher.blocksIn).groupBy(_.header.tile)
+    arrived ++= shards.map(shard => shard -> byShard.getOrElse(shard, Nil))
+    val remote = shards.filterNot(shard => runtime.peers.isHere(location.ownerOf(shard)))
+    remoteRows += remote.flatMap(arrived).map(_.header.rows.toLong).sum
+    networkBytes += fetched.networkBytes
+  }
+
+  private def reportUnreadable(location: SurvivorLocation, asked: PeerAddress, cause: Throwable): Unit = {
+    val member = Option(ExceptionUtils.throwableOfType(cause, classOf[SurvivorTransport.OwnerFailedException]))
+      .fold(asked)(_.owner)
+    val reason = s"Executor ${member.executor} gave no survivors: ${ExceptionUtils.getRootCauseMessage(cause)}"
+    runtime.ask[Any](handler, DriverRequest.SurvivorsUnreadable(location.survivors, member.executor, reason))
   }
 
   /** None once the driver has given these survivors up, since a frozen executor sends no error. */
   @tailrec private def await(
-      reply: CompletableFuture[Array[Byte]],
-      location: SurvivorLocation): Option[Try[Array[Byte]]] =
+      reply: CompletableFuture[FetchedSurvivors],
+      location: SurvivorLocation): Option[Try[FetchedSurvivors]] =
     Try(reply.get(SurvivorFetcher.SilenceMillis, TimeUnit.MILLISECONDS)) match {
       case Failure(_: TimeoutException) =>
         if (locate().exists(_.survivors.generation == location.survivors.generation)) await(reply, location) else None
       case Failure(failed: ExecutionException) => Some(Failure(failed.getCause))
       case outcome => Some(outcome)
     }
-
-  private def isHere(member: PeerAddress): Boolean = member.executor == runtime.files.here.executor
 }
 
 private object SurvivorFetcher {

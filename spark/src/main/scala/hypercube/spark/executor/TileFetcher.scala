@@ -3,6 +3,7 @@ package hypercube.spark.executor
 import java.util.BitSet
 import java.util.concurrent.{Semaphore, ThreadLocalRandom, TimeUnit}
 
+import scala.annotation.tailrec
 import scala.collection.mutable
 import scala.jdk.CollectionConverters._
 import scala.util.{Failure, Success, Try}
@@ -11,7 +12,7 @@ import hypercube.core.shuffle.{ArrivalQueue, TileBuffer}
 import hypercube.core.tile.{CorruptBlockException, TileBlock}
 import hypercube.core.shuffle.FetchManifest.TileRange
 import org.apache.spark.TaskContext
-import org.apache.spark.sql.hypercube.SparkSchedulerState
+import org.apache.spark.sql.hypercube.{ShuffleFiles, SparkSchedulerState}
 
 /**
  * Fetches the tiles of one fetch group from every mapper. All the tasks that need the group share the work.
@@ -130,6 +131,8 @@ private final class TileFetcher(
       var bytes = 0L
     }
 
+    private final class Piece(val open: Pending, val segment: Long, val run: TileRange)
+
     private val wanted = batch.map(new Pending(_))
     private val pending = mutable.Map.from(wanted.map(open => open.output.id -> open))
 
@@ -144,8 +147,11 @@ private final class TileFetcher(
     def run(): Unit = try {
       pending.values.filter(_.pieces == 0).toSeq.foreach(commit)
       val (local, remote) = wanted.filter(_.pieces > 0).partition(_.output.server == round.server)
-      remote.groupBy(_.output.server).values.foreach(some => runtime.waitingThreads.execute(() => requestPaced(some)))
-      if (local.nonEmpty) request(segmentsOf(local))((receive _).tupled)
+      for ((server, outputs) <- remote.groupBy(_.output.server)) {
+        val route = round.tileRoutes.get(server.executor)
+        runtime.waitingThreads.execute(() => requestPaced(outputs, route))
+      }
+      request(piecesOf(segmentsOf(local)))((receive _).tupled)
       while (pending.nonEmpty) {
         SparkSchedulerState.stopIfKilled(task)
         Option(pieces.poll(TileFetcher.SilenceMillis, TimeUnit.MILLISECONDS)).fold(giveUpOnLost()) {
@@ -162,28 +168,46 @@ private final class TileFetcher(
     private def segmentsOf(outputs: Seq[Pending]): Seq[(Long, Pending)] =
       outputs.flatMap(open => open.output.segments.map(_ -> open))
 
+    private def piecesOf(segments: Seq[(Long, Pending)]): Seq[Piece] = for {
+      run <- buffer.manifest.runs.asScala.toSeq
+      (segment, open) <- segments if open.runs.contains(run)
+    } yield new Piece(open, segment, run)
+
     /** One output alone may be larger than memory, so its segments are asked for a few at a time. */
-    private def requestPaced(outputs: Seq[Pending]): Unit = {
+    private def requestPaced(outputs: Seq[Pending], route: Option[TileRoute]): Unit = {
       val segments = segmentsOf(outputs)
       val segmentBytes = 1 + outputs.map(_.output.bytes).sum * shareOfBytes / segments.size
       val arrivals = taken(outputs.head.output.server)
       for (some <- segments.grouped(math.max(1, (bufferBytes / segmentBytes).toInt)) if !over) {
-        request(some)(pieces.put)
-        val asked = some.map(_._2.runs.size).sum
-        while (!over && !arrivals.tryAcquire(asked, TileFetcher.PollMillis, TimeUnit.MILLISECONDS)) {}
+        val asked = piecesOf(some)
+        request(route.fold(asked)(requestRelayed(_, asked)))(pieces.put)
+        while (!over && !arrivals.tryAcquire(asked.size, TileFetcher.PollMillis, TimeUnit.MILLISECONDS)) {}
       }
     }
 
-    private def request(segments: Seq[(Long, Pending)])(
-        deliver: ((Pending, TileRange, Try[Array[Byte]])) => Unit): Unit =
-      for (run <- buffer.manifest.runs.asScala) {
-        val owner = segments.filter(_._2.runs.contains(run)).toMap
-        for (any <- owner.values.headOption) {
-          runtime.files.read(any.output.server, round.id, owner.keys.toSeq, run.from, run.to) { (segment, bytes) =>
-            deliver((owner(segment), run, bytes))
-          }
+    /** Gives the pieces that did not come this way. */
+    @tailrec private def requestRelayed(route: TileRoute, asked: Seq[Piece]): Seq[Piece] =
+      if (asked.isEmpty || over) Nil
+      else {
+        val came = runtime.tileRelay.fetch(
+          route,
+          round,
+          asked.map(piece => TilePiece(piece.segment, piece.run.from, piece.run.to)))
+        for ((piece, bytes) <- asked.zip(came)) pieces.put((piece.open, piece.run, Success(bytes)))
+        if (came.isEmpty && !over) asked else requestRelayed(route, asked.drop(came.size))
+      }
+
+    /** The pieces are all one mapper's. */
+    private def request(asked: Seq[Piece])(deliver: ((Pending, TileRange, Try[Array[Byte]])) => Unit): Unit = {
+      val byRun = asked.groupBy(_.run)
+      for (run <- buffer.manifest.runs.asScala; ofRun <- byRun.get(run)) {
+        val (server, owner) = (ofRun.head.open.output.server, ofRun.map(piece => piece.segment -> piece.open).toMap)
+        if (server != round.server) round.overheadBytes.add(ShuffleFiles.envelopeBytes(owner.size))
+        runtime.files.read(server, round.id, owner.keys.toSeq, run.from, run.to) { (segment, bytes) =>
+          deliver((owner(segment), run, bytes))
         }
       }
+    }
 
     private def receive(open: Pending, run: TileRange, piece: Try[Array[Byte]]): Unit =
       if (pending.contains(open.output.id)) {

@@ -1,12 +1,13 @@
 package org.apache.spark.sql.hypercube
 
 import java.nio.ByteBuffer
-import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, TimeUnit}
+import java.util.concurrent.{CompletableFuture, ConcurrentHashMap, ExecutionException, TimeUnit}
 
 import scala.concurrent.{ExecutionContext, Future}
 import scala.concurrent.duration._
 
 import hypercube.core.exchange.RelayGrid
+import org.apache.commons.lang3.exception.ExceptionUtils
 import org.apache.spark.{SparkConf, SparkEnv}
 import org.apache.spark.internal.config.EXECUTOR_CORES
 import org.apache.spark.rpc._
@@ -49,7 +50,7 @@ final class PeerEndpoint(env: SparkEnv, answer: (Int, Boolean, Array[Byte]) => F
       override def receiveAndReply(context: RpcCallContext): PartialFunction[Any, Unit] = { case packet: Array[Byte] =>
         val header = ByteBuffer.wrap(packet)
         answer(header.getInt, header.get != 0, packet.drop(PeerEndpoint.HeaderBytes)).onComplete {
-          _.fold(failure => context.sendFailure(new IllegalStateException(failure.toString)), context.reply)
+          _.fold(failure => context.sendFailure(new ExecutionException(failure.toString, null)), context.reply)
         }(ExecutionContext.parasitic)
       }
     }
@@ -86,6 +87,9 @@ object PeerEndpoint {
 
   /** Up to so many executors all talk to each other. More relay over a grid, which sends most bytes twice. */
   val DirectPeersSetting: String = "spark.hypercube.directPeers"
+
+  /** Whether a failure of [[PeerEndpoint.ask]] is the peer's own answer, so that nothing is wrong with the link. */
+  def isAnswer(failure: Throwable): Boolean = ExceptionUtils.getRootCause(failure).isInstanceOf[ExecutionException]
 
   def grid(conf: SparkConf, members: Int): RelayGrid = RelayGrid.of(members, conf.getInt(DirectPeersSetting, 32))
 }

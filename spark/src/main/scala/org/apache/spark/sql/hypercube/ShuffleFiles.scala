@@ -35,6 +35,12 @@ final class ShuffleFiles(env: SparkEnv) {
   /** For a shuffle that Spark's own tasks wrote. */
   def removeAll(shuffle: Int): Unit = env.shuffleManager.unregisterShuffle(shuffle)
 
+  /** None if it is larger than allowed. */
+  def readLocal(shuffle: Int, segment: Long, fromTile: Int, toTile: Int, mostBytes: Long): Option[Array[Byte]] =
+    Some(resolver.getBlockData(ShuffleBlockBatchId(shuffle, segment, fromTile, toTile), None))
+      .filter(_.size <= mostBytes)
+      .map(bytesOf)
+
   /** Reports once on each segment, from any thread. It may block while it connects. */
   def read(server: ShuffleServer, shuffle: Int, segments: Seq[Long], fromTile: Int, toTile: Int)(
       arrived: (Long, Try[Array[Byte]]) => Unit): Unit = {
@@ -58,4 +64,10 @@ final class ShuffleFiles(env: SparkEnv) {
     if (bytes.nonEmpty) Using.resource(new DataInputStream(data.createInputStream()))(_.readFully(bytes))
     bytes
   }
+}
+
+object ShuffleFiles {
+
+  /** What Spark's transport, TCP and IP add to a read from another executor. It was measured: see journal/relaying.md. */
+  def envelopeBytes(segments: Int): Long = 250 + 150L * segments
 }
