@@ -19,6 +19,8 @@ from lab.system import observe
 SHUFFLE_PORT = 7210
 # For headers and requests, and for where the mappers happened to run.
 TOLERANCE = 1.1
+# Where nearly all bytes are envelopes, whose size depends on how TCP times its acknowledgements.
+SMALL_MESSAGES_TOLERANCE = 1.2
 IDLE_SHARE = 0.01
 ROUNDS = 3
 # Those of the executors and of the driver.
@@ -28,6 +30,7 @@ DRIVER_BYTES = 3 << 20
 SURVIVORS = """
     SELECT max(hash(t1.id, t1.second, t1.amount, t2.id, t2.second, t2.amount))
     FROM transfers t1 JOIN transfers t2 ON t2.src = t1.dst WHERE t1.amount >= 990 AND t2.amount >= 100"""
+FEW_SURVIVORS = f"{SURVIVORS} AND t1.id % 100 = 0"
 STAYING = "SELECT max(hash(t.id, a.region, a.batch)) FROM transfers t JOIN accounts a ON a.account = t.src"
 OUTER = """
     SELECT max(hash(t1.id, t1.second, t2.second, t2.amount))
@@ -36,6 +39,7 @@ OUTER = """
 OTHER_PATHS = {
     "a layout is built": (SURVIVORS, {"eager": "true"}, "'layout':"),
     "survivors, in a single cell": (SURVIVORS, {"eager": "true"}, "one task joins them all"),
+    "a few survivors": (FEW_SURVIVORS, {"eager": "true"}, "one task joins them all"),
     "survivors, in a grid": (SURVIVORS, {"eager": "true", "workers": "16"}, "Semi-joins over the layout"),
     "the largest input in place": (STAYING, {"reduce": "false", "stayRows": "1000"}, "stays where it is"),
     "a join of Spark's": (OUTER, {"reduce": "false"}, "FULL OUTER JOIN"),
@@ -104,8 +108,9 @@ def compare_other_paths(cluster):
         took_it = evidence in str(report)
         print(f"{path:30}{counted:14}{peers:15}{blocks:15}", "" if took_it else f"but no {evidence!r} in its report")
         # Broadcasts count once for gathering, and for every executor, even one that fetches no copy.
-        lowest = 0 if sql == STAYING else counted / TOLERANCE
-        highest = counted * TOLERANCE
+        tolerance = SMALL_MESSAGES_TOLERANCE if sql == FEW_SURVIVORS else TOLERANCE
+        lowest = 0 if sql == STAYING else counted / tolerance
+        highest = counted * tolerance
         agreed.append(took_it and peers <= highest and lowest <= peers + blocks <= highest + DRIVER_BYTES)
     return agreed
 

@@ -68,6 +68,6 @@ final class ShuffleFiles(env: SparkEnv) {
 
 object ShuffleFiles {
 
-  /** What Spark's transport, TCP and IP add to a read from another executor. It was measured: see journal/relaying.md. */
-  def envelopeBytes(segments: Int): Long = 250 + 150L * segments
+  /** About what Spark's transport, TCP and IP add to a read: one request to open the blocks, and one for each. */
+  def envelopeBytes(segments: Int): Long = 300 + 220L * segments
 }
