@@ -49,7 +49,8 @@ class VectorPipelinesTest {
     @ValueSource(
             strings = {
                 "SELECT payer, share FROM " + SHARES + " WHERE large > 0",
-                "SELECT payer FROM " + SHARES + " WHERE large > 0 AND share > 90",
+                "SELECT * FROM " + SHARES + " WHERE large > 0 AND share > 90",
+                "SELECT nullif(large, 0) * share FROM " + SHARES + " WHERE large <> 3",
                 "SELECT /*+ BROADCAST(rates) */ payer, share FROM " + SHARES
                         + " LEFT SEMI JOIN rates ON large = rate + 1"
             })

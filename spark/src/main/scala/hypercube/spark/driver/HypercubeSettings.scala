@@ -48,8 +48,9 @@ object HypercubeSettings {
   // similar queries. See "Covering queries" in journal/reduce-then-join.md, and docs/performance.md.
   private val Share =
     setting("share", false, "Let the similar queries of a batch start from one reduction that covers them all.")
-  // Grouping by a pair of keys costs about 110 core-nanoseconds a row with this. It is off until the nights and the
-  // query fuzzer have passed with it; turn it on to try those. See journal/vector-grouping.md.
+  // In single runs at scale 1, a marketplace night took 12% less CPU time with this, and a layered night 11% more. It
+  // is off because that shows no sure gain, and the whole suite has not passed with it. Turn it on for nights that
+  // mostly group or rank whole tables. See journal/vector-grouping.md.
   private val Vector =
     setting("vector", false, "Run the operators above a join or a reduction on batches of columns, where they can be.")
   private val StayRows = setting(

@@ -51,8 +51,8 @@ object CompiledExpression {
     }
 
     /**
-     * Spark's filter tests a column for null before any condition that reads it, and a computed value after all the
-     * others. Its joins keep the written order. A batch fails here only if it would in both orders.
+     * Spark's filter tests a column for null just before the first condition that reads it, and a computed value after
+     * all the others. Its joins keep the written order. A batch fails here only if it would in both orders.
      */
     private def filter(conjuncts: Seq[Expression], whole: VectorExpression): VectorExpression = {
       def inOrder(conditions: Seq[Expression]) = new Conjuncts(joinRanges(conditions).map(value).asJava, whole)
@@ -60,12 +60,20 @@ object CompiledExpression {
         case IsNotNull(_: BoundReference) => 0
         case _ => 1
       }
-      val deferred = written.sortBy {
-        case IsNotNull(computed) if computed.children.nonEmpty && propagatesNull(computed) => 1
-        case _ => 0
-      }
+      val deferred = withNullTestsDeferred(conjuncts)
       if (deferred == written || !conjuncts.forall(_.deterministic)) inOrder(written)
       else new WithFallback(new Tentative(inOrder(written)), inOrder(deferred))
+    }
+
+    /** A column may be computed only when it is read, so even its test for null can raise an error. */
+    private def withNullTestsDeferred(conjuncts: Seq[Expression]): Seq[Expression] = {
+      val (nullTests, others) = conjuncts.partition(PartialFunction.cond(_) { case IsNotNull(tested) =>
+        propagatesNull(tested)
+      })
+      def testsBefore(condition: Expression) =
+        condition.collect { case column: BoundReference => IsNotNull(column) }.filter(nullTests.contains)
+      val guarded = others.flatMap(condition => testsBefore(condition) :+ condition)
+      (guarded ++ nullTests).distinct
     }
 
     private def propagatesNull(expression: Expression): Boolean =
@@ -80,9 +88,10 @@ object CompiledExpression {
         case (earlier, next) => earlier :+ next
       }
 
+    /** Reading a column may fail too, for a row in which Spark's code would not read it. */
     private def value(expression: Expression): VectorExpression = {
       val generated = new GeneratedExpression(expression, partition, checkCancelled)
-      if (isRepeatable(expression)) new WithFallback(kernels.compile(expression), generated) else generated
+      if (isRepeatable(expression)) new WithFallback(new Tentative(kernels.compile(expression)), generated) else generated
     }
 
     /** A user's function may do more than give a value, so it is called just when Spark would call it. */

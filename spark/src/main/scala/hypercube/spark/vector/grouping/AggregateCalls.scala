@@ -104,6 +104,7 @@ private object AggregateCalls {
     case Last(_, ignoreNulls) => new Aggregate.NthValue(columns.head, 1, true, ignoreNulls)
     case _: MaxMinBy => new Aggregate.ExtremeBy(columns(0), columns(1), function.isInstanceOf[MaxBy])
     case _: Min | _: Max => new Aggregate.Extreme(columns.head, function.isInstanceOf[Max])
+    case _ => throw new IllegalArgumentException(s"${function.prettyName} has no vector aggregate")
   }
 
   private def summing(
