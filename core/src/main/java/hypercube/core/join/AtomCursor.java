@@ -1,5 +1,7 @@
 package hypercube.core.join;
 
+import hypercube.core.tile.RecordField;
+import hypercube.core.tile.RecordLayout;
 import hypercube.core.tile.WordColumn;
 import java.util.Arrays;
 
@@ -10,18 +12,16 @@ import java.util.Arrays;
 public final class AtomCursor {
     private final TupleBatchView tuples;
     private final AtomTrie trie;
-    private final int[] rows;
     private final WordColumn[] gathered;
     private final long[][] words;
     private final boolean[][] nulls;
-    private boolean located;
+    private boolean hasGathered;
     /** Written so that the reads that fill the cache are not optimised away. */
     int touched;
 
     AtomCursor(TupleBatchView tuples, AtomTrie trie, int columns) {
         this.tuples = tuples;
         this.trie = trie;
-        this.rows = new int[tuples.batch.capacity];
         this.gathered = new WordColumn[columns];
         this.words = new long[columns][];
         this.nulls = new boolean[columns][];
@@ -39,37 +39,35 @@ public final class AtomCursor {
     }
 
     void reset() {
-        if (located) {
+        if (hasGathered) {
             Arrays.fill(gathered, null);
-            located = false;
+            hasGathered = false;
         }
     }
 
     private WordColumn gather(int column) {
         int size = tuples.batch.size;
-        if (!located) {
-            long[] ranges = tuples.batch.ranges(trie.atom);
-            for (int i = 0; i < size; i++) {
-                rows[i] = trie.index.rows[TrieIndex.from(ranges[i])];
-            }
-            located = true;
+        long[] ranges = tuples.batch.ranges(trie.atom);
+        TrieIndex index = trie.index;
+        RecordLayout.Column stored = index.layout.column(column);
+        long[] values = words[column] = words[column] == null ? new long[tuples.batch.capacity] : words[column];
+        index.gather(stored.words(), ranges, size, values);
+        boolean[] flags = stored.nulls().mask() == 0 ? null : gatherNulls(column, stored.nulls(), ranges);
+        var some = new WordColumn(values, flags, index.heapOf(stored));
+        for (int i = 0; some.heap() != null && i < size; i++) {
+            values[i] = WordColumn.locate(index.offsetOf(stored, TrieIndex.from(ranges[i])), (int) values[i]);
         }
-        WordColumn whole = trie.index.input.columns()[column];
-        long[] values = words[column] = words[column] == null ? new long[rows.length] : words[column];
-        for (int i = 0; i < size; i++) {
-            values[i] = whole.words()[rows[i]];
-        }
-        var some = new WordColumn(values, whole.nulls() == null ? null : gatherNulls(column, whole), whole.heap());
-        if (some.heap() != null && some.heap().length > 0) {
+        if (stored.storage() == RecordLayout.Storage.IN_HEAP && some.heap().length > 0) {
             touch(some, size);
         }
+        hasGathered = true;
         return some;
     }
 
-    private boolean[] gatherNulls(int column, WordColumn whole) {
-        boolean[] flags = nulls[column] = nulls[column] == null ? new boolean[rows.length] : nulls[column];
+    private boolean[] gatherNulls(int column, RecordField field, long[] ranges) {
+        boolean[] flags = nulls[column] = nulls[column] == null ? new boolean[tuples.batch.capacity] : nulls[column];
         for (int i = 0; i < tuples.batch.size; i++) {
-            flags[i] = whole.nulls()[rows[i]];
+            flags[i] = field.get(trie.index.records, TrieIndex.from(ranges[i])) != 0;
         }
         return flags;
     }

@@ -1,17 +1,18 @@
 package hypercube.core.join;
 
-/** One atom as the loops see it: the schema of its index, and the index of the region in hand. */
+/** One atom as the loops see it: the order of its rows, and the index of the region in hand. */
 final class AtomTrie {
     final int atom;
-    final IndexSchema schema;
+    final RowOrder order;
     TrieIndex index;
 
-    AtomTrie(int atom, IndexSchema schema) {
+    AtomTrie(int atom, RowOrder order) {
         this.atom = atom;
-        this.schema = schema;
+        this.order = order;
     }
 
-    TupleValue value(IndexSchema.IndexColumn indexColumn) {
-        return new TupleValue(this, schema.indexColumns().indexOf(indexColumn));
+    /** The key that orders the rows at this depth. */
+    TupleValue key(int level) {
+        return new TupleValue(this, order.sorted().get(level), TupleValue.Kind.KEY);
     }
 }

@@ -48,7 +48,7 @@ final class ConditionFilter implements TupleFilter {
         if (batch.confirmed.get(condition)) {
             return;
         }
-        int rows = Math.min(MAX_ENTRIES, Math.max(left.index.rows.length, right.index.rows.length));
+        int rows = Math.min(MAX_ENTRIES, Math.max(left.index.size, right.index.size));
         tests += batch.size;
         boolean hasFailed = lookups > (long) PROBATION_FILLS * rows && lookups > MOST_LOOKUPS_PER_HIT * hits;
         if (tests <= rows || hasFailed || Long.bitCount(atoms) != 2) {

@@ -1,75 +1,70 @@
 package hypercube.core.join;
 
-import hypercube.core.query.Measure;
-import hypercube.core.tile.WordHash;
+import hypercube.core.tile.BlockCursor;
+import hypercube.core.tile.RecordLayout;
+import hypercube.core.tile.TileRows;
+import hypercube.core.tile.WordColumnBuilder;
 import java.util.List;
 
-/**
- * What a {@link TrieIndex} holds, as columns of words. Atoms with the same schema and the same rows share one.
- *
- * @param indexColumns the atom's keys and measures. Those that order the rows come first.
- * @param sortedKeys how many keys order the rows
- * @param seeks whether the next column, a measure, then orders those runs that are not
- *     {@link TrieIndex#SHORT_RUN short}
- * @param copied how many of the columns the index holds; the others are read from the rows when they are wanted
- * @param classes for the first atom, all its columns
- * @param partitioner for the first atom; otherwise null
- */
-record IndexSchema(
-        List<IndexColumn> indexColumns,
-        int sortedKeys,
-        boolean seeks,
-        int copied,
-        List<Integer> classes,
-        SlicePartitioner partitioner) {
-    enum Kind {
-        KEY,
-        INTEGER,
-        FLOATING
+/** What a {@link TrieIndex} holds, and the memory that this takes. Atoms with equal schemas share one index. */
+public final class IndexSchema {
+    /** What a row takes in a large index, beside its columns. */
+    public static final int OVERHEAD_BYTES = KeyDirectory.ROW_BYTES + KeyDirectory.RUN_BYTES;
+
+    /** An index has this many records to spare at its end, so that a word can be read from one past the last. */
+    static final int SPARE_RECORDS = 4;
+
+    /**
+     * @param atom whose rows are held, or {@link BlockCursor#EVERY_ATOM}
+     * @param intersected the columns that may have fingerprints
+     */
+    record Contents(int atom, RowOrder order, List<Integer> columns, List<Integer> intersected) {}
+
+    final TileRows rows;
+    final Contents contents;
+    final RecordLayout layout;
+
+    IndexSchema(TileRows rows, Contents contents) {
+        this.rows = rows;
+        this.contents = contents;
+        this.layout = new RecordLayout(
+                contents.columns, rows.extents(), contents.order.isLookedUp() ? KeyDirectory.RUN_BYTES : 0);
     }
 
-    /** Keys are held scrambled, which keeps them distinct and makes them uniform; measures as doubles that sort as longs. */
-    record IndexColumn(int column, Kind kind) {
-        static IndexColumn key(int column) {
-            return new IndexColumn(column, Kind.KEY);
-        }
-
-        static IndexColumn of(Measure measure) {
-            return new IndexColumn(measure.column(), measure.floating() ? Kind.FLOATING : Kind.INTEGER);
-        }
-
-        /** Encodes the words of an input column as the index holds them. */
-        void encode(long[] words, int count) {
-            if (kind == Kind.KEY) {
-                for (int i = 0; i < count; i++) {
-                    words[i] = WordHash.index(words[i]);
-                }
-            } else {
-                boolean floating = kind == Kind.FLOATING;
-                for (int i = 0; i < count; i++) {
-                    words[i] = TrieIndex.sortable(floating ? Double.longBitsToDouble(words[i]) : words[i]);
-                }
-            }
-        }
+    public TileRows rows() {
+        return rows;
     }
 
-    int sortedColumns() {
-        return sortedKeys + (seeks ? 1 : 0);
+    /** Whether the index reads the rows' {@link TileRows#unpackHeap heap}. */
+    public boolean needsHeap() {
+        return layout.needsHeap();
     }
 
-    boolean canStandFor(IndexSchema first) {
-        return partitioner == null
-                && sortedKeys > 0
-                && copied == indexColumns.size()
-                && first.isKeyed()
-                && first.partitioner.heavy().isEmpty()
-                && indexColumns.get(0).equals(first.indexColumns.get(0))
-                && indexColumns.size() == first.indexColumns.size()
-                && indexColumns.containsAll(first.indexColumns);
+    /** Whether the records fit one array, and the heap another. */
+    public boolean fitsArrays() {
+        return Math.max(recordBytes(rows.size()), needsHeap() ? rows.heapBytes() : 0)
+                <= WordColumnBuilder.MAX_HEAP_BYTES;
     }
 
-    /** Whether the rows are in partitions by the first key. */
-    boolean isKeyed() {
-        return !indexColumns.isEmpty() && indexColumns.get(0).kind == Kind.KEY;
+    /** The most that the index's arrays take, without the heap, and without the fingerprints that it may add. */
+    public long bytes() {
+        long size = rows.size();
+        return recordBytes(size)
+                + (contents.order.sortedKeys() == 0 ? 0 : Integer.BYTES * KeyDirectory.mostSlots(size))
+                + (layout.weights().mask() == 0 ? 0 : RunningWeights.bytes(size));
+    }
+
+    long recordBytes(long size) {
+        return (size + SPARE_RECORDS) * layout.recordBytes();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof IndexSchema schema && rows == schema.rows && contents.equals(schema.contents);
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * rows.hashCode() + contents.atom;
     }
 }

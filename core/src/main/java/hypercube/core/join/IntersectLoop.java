@@ -10,11 +10,12 @@ import java.util.Arrays;
  * <p>Only atoms that something has narrowed take part. The others are {@link IndexProbe probed} afterwards.
  */
 final class IntersectLoop implements JoinLoop {
+    private static final int SAMPLED_TUPLES = 64;
+
     private final TupleBatch outer;
     private final TupleBatch batch;
     private final TupleValue[] sides;
-    private final long[][] keys;
-    private final char[][] fingerprints;
+    private final SortedKeys[] keys;
     private final long[][] given;
     private final long[][] found;
     /** Values come in order, so each side's search goes on from where its last one ended. */
@@ -25,6 +26,10 @@ final class IntersectLoop implements JoinLoop {
     /** The outer tuples that may have a value. */
     private final int[] hopeful;
 
+    /** For each of those, the position in the changing side before which there is no value. */
+    private final int[] chances;
+
+    private int changing;
     private int hopes;
     private int turn;
     private int parent;
@@ -37,22 +42,23 @@ final class IntersectLoop implements JoinLoop {
         this.outer = outer;
         this.batch = batch;
         this.sides = sides;
-        this.keys = new long[sides.length][];
-        this.fingerprints = new char[sides.length][];
+        this.keys = new SortedKeys[sides.length];
         this.given = new long[sides.length][];
         this.found = new long[sides.length][];
         this.positions = new int[sides.length];
         this.ends = new int[sides.length];
+        this.chances = new int[outer.capacity];
         this.hopeful = new int[outer.capacity];
     }
 
     @Override
     public void open() {
         for (int side = 0; side < sides.length; side++) {
-            keys[side] = sides[side].trie().index.indexColumns[sides[side].indexColumn()];
+            keys[side] = sides[side].trie().index.keys(sides[side].column());
             given[side] = outer.ranges(sides[side].trie().atom);
-            fingerprints[side] = sides[side].trie().index.fingerprints(sides[side].indexColumn());
-            touch(fingerprints[side], given[side]);
+            if (keys[side].fingerprints() != null) {
+                touch(keys[side].fingerprints(), given[side]);
+            }
         }
         screen();
         turn = 0;
@@ -80,7 +86,6 @@ final class IntersectLoop implements JoinLoop {
     public void forget() {
         filter.clear();
         Arrays.fill(keys, null);
-        Arrays.fill(fingerprints, null);
     }
 
     private void touch(char[] words, long[] ranges) {
@@ -99,32 +104,34 @@ final class IntersectLoop implements JoinLoop {
      */
     private void screen() {
         int kept = sides.length > 1 && changes(given[1]) < changes(given[0]) ? 1 : 0;
+        changing = sides.length == 1 ? 0 : 1 - kept;
         int count = 0;
         for (int i = 0; i < outer.size; i++) {
             hopeful[count] = i;
-            boolean may = sides.length == 1
-                    || filter.mayMeet(fingerprints[kept], given[kept][i], fingerprints[1 - kept], given[1 - kept][i]);
-            count += may ? 1 : 0;
+            chances[count] = sides.length == 1
+                    ? TrieIndex.from(given[changing][i])
+                    : filter.firstChance(keys[kept], given[kept][i], keys[changing], given[changing][i]);
+            count += ~chances[count] >>> 31;
         }
         hopes = count;
-        int changing = sides.length == 1 ? 0 : 1 - kept;
-        touchHopeful(keys[changing], given[changing]);
+        if (keys[changing].fingerprints() != null) {
+            touchHopeful(keys[changing].records(), keys[changing].field().stride(), given[changing]);
+        }
     }
 
-    private void touchHopeful(long[] words, long[] ranges) {
+    private void touchHopeful(byte[] records, int stride, long[] ranges) {
         long sum = 0;
         for (int hope = 0; hope < hopes; hope++) {
-            int from = TrieIndex.from(ranges[hopeful[hope]]);
-            int last = TrieIndex.to(ranges[hopeful[hope]]) - 1;
-            int third = (last - from) / 3;
-            sum += words[from] + words[from + third] + words[last - third] + words[last];
+            int from = chances[hope] * stride;
+            int last = Math.min(chances[hope] + FingerprintFilter.STRIDE, TrieIndex.to(ranges[hopeful[hope]])) * stride;
+            sum += records[from] + records[from + last >>> 1] + records[last];
         }
         touched = sum;
     }
 
     private int changes(long[] ranges) {
         int changes = 0;
-        for (int i = 1; i < outer.size; i++) {
+        for (int i = 1; i < Math.min(outer.size, SAMPLED_TUPLES); i++) {
             changes += SortedArrays.less(0, ranges[i] ^ ranges[i - 1]);
         }
         return changes;
@@ -135,7 +142,7 @@ final class IntersectLoop implements JoinLoop {
         int fewest = 0;
         int runnerUp = 0;
         for (int side = 0; side < sides.length; side++) {
-            positions[side] = TrieIndex.from(given[side][parent]);
+            positions[side] = side == changing ? chances[turn] : TrieIndex.from(given[side][parent]);
             ends[side] = TrieIndex.to(given[side][parent]);
             if (left(side) < left(fewest)) {
                 runnerUp = fewest;
@@ -148,8 +155,7 @@ final class IntersectLoop implements JoinLoop {
         // The filter takes whichever of the two the outer loops change less often, and then often has it already.
         int outOfCore = parent > 0 && given[runnerUp][parent] == given[runnerUp][parent - 1] ? runnerUp : fewest;
         int other = fewest + runnerUp - outOfCore;
-        proposer = sides.length > 1
-                        && filter.fill(fingerprints[outOfCore], positions[outOfCore], ends[outOfCore], left(other))
+        proposer = sides.length > 1 && filter.fill(keys[outOfCore], positions[outOfCore], ends[outOfCore], left(other))
                 ? other
                 : fewest;
     }
@@ -160,15 +166,15 @@ final class IntersectLoop implements JoinLoop {
 
     /** Returns false if the batch filled up first. */
     private boolean propose() {
-        long[] proposals = keys[proposer];
+        SortedKeys proposals = keys[proposer];
         int end = ends[proposer];
-        for (int at = positions[proposer], next; (at = filter.next(fingerprints[proposer], at, end)) < end; at = next) {
+        for (int at = positions[proposer], next; (at = filter.next(proposals, at, end)) < end; at = next) {
             if (batch.size == batch.capacity) {
                 positions[proposer] = at;
                 return false;
             }
-            next = SortedArrays.endOfRun(proposals, at, end);
-            if (intersect(proposals[at])) {
+            next = proposals.endOfRun(at, end);
+            if (intersect(proposals.at(at))) {
                 found[proposer][batch.size] = TrieIndex.range(at, next);
                 batch.parents[batch.size++] = parent;
             }
@@ -179,11 +185,11 @@ final class IntersectLoop implements JoinLoop {
     private boolean intersect(long value) {
         for (int side = 0; side < sides.length; side++) {
             if (side != proposer) {
-                int at = positions[side] = SortedArrays.gallop(keys[side], positions[side], ends[side], value);
-                if (at == ends[side] || keys[side][at] != value) {
+                int at = positions[side] = keys[side].gallop(positions[side], ends[side], value);
+                if (at == ends[side] || keys[side].at(at) != value) {
                     return false;
                 }
-                found[side][batch.size] = TrieIndex.range(at, SortedArrays.endOfRun(keys[side], at, ends[side]));
+                found[side][batch.size] = TrieIndex.range(at, keys[side].endOfRun(at, ends[side]));
             }
         }
         return true;

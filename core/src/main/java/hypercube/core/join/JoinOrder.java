@@ -9,10 +9,8 @@ import java.util.stream.IntStream;
 /**
  * The nested loops of a cell's join, and the lookups between them. The first is a scan, and slices divide its rows. An
  * atom that is never scanned is only counted.
- *
- * @param seldomRead the atoms of which so few rows are taken that their indexes had better not copy them
  */
-public record JoinOrder(List<Step> steps, SlicePartitioner partitioner, long seldomRead) implements Serializable {
+public record JoinOrder(List<Step> steps, SlicePartitioner partitioner) implements Serializable {
     public sealed interface Step extends Serializable {}
 
     /** Binds a variable to each value that all these atoms have, given what is bound so far. Each has been narrowed. */
@@ -29,7 +27,7 @@ public record JoinOrder(List<Step> steps, SlicePartitioner partitioner, long sel
     public record Narrow(int atom, int variable) implements Step {}
 
     public JoinOrder whileSifting() {
-        return new JoinOrder(steps, partitioner.whileSifting(), seldomRead);
+        return new JoinOrder(steps, partitioner.whileSifting());
     }
 
     /** The atoms that any of the steps works on. */

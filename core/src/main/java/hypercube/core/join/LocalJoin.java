@@ -1,13 +1,12 @@
 package hypercube.core.join;
 
 import hypercube.core.query.JoinQuery;
-import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.ParallelLoop;
+import hypercube.core.tile.TileRows;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -34,14 +33,31 @@ public final class LocalJoin {
         void stopIfCancelled();
     }
 
-    /** An atom's rows in a region. Its indexes are built on demand, and may be shared with other atoms and threads. */
+    /** An atom's index in a region. It is built on demand, and may be shared with other atoms and threads. */
     public interface AtomInput {
-        ColumnarRows rows(ParallelLoop cores);
+        TrieIndex index(ParallelLoop cores);
+    }
 
-        /** Whether the atom reads the same kind of tile, and so these rows too in some region. */
-        boolean isSharedWith(int atom);
+    /** An index that no other atom or thread reads. */
+    private static final class UnsharedInput implements AtomInput {
+        private final IndexSchema schema;
+        private TrieIndex index;
 
-        TrieIndex index(Object identity, Supplier<TrieIndex> build);
+        UnsharedInput(IndexSchema schema) {
+            this.schema = schema;
+        }
+
+        @Override
+        public TrieIndex index(ParallelLoop cores) {
+            if (index == null) {
+                index = new TrieIndex(
+                        schema,
+                        schema.needsHeap() ? schema.rows.unpackHeap(cores) : null,
+                        fingerprintBytes -> true,
+                        cores);
+            }
+            return index;
+        }
     }
 
     private final JoinQuery query;
@@ -65,9 +81,9 @@ public final class LocalJoin {
         this.order = order;
         this.host = host;
         this.cores = new ParallelLoop(host::stopIfCancelled);
-        this.schemas = IndexPlan.of(query, order);
+        this.schemas = new IndexPlan(query, order);
         this.tries = IntStream.range(0, query.size())
-                .mapToObj(atom -> new AtomTrie(atom, schemas.byAtom().get(atom)))
+                .mapToObj(atom -> new AtomTrie(atom, schemas.rowOrder(atom)))
                 .toArray(AtomTrie[]::new);
         this.nest = new LoopNest(
                 query,
@@ -98,6 +114,20 @@ public final class LocalJoin {
         return output.cursors;
     }
 
+    /**
+     * The index that this join needs of an atom's rows.
+     *
+     * @param mayWiden whether it may hold other atoms' columns too. That pays only if they read these rows at this time.
+     */
+    public IndexSchema indexSchema(int atom, TileRows rows, boolean mayWiden) {
+        return schemas.schema(atom, rows, mayWiden);
+    }
+
+    /** Rows that were picked for one atom of this join alone. The caller has allowed for their fingerprints. */
+    public AtomInput unsharedInput(int atom, TileRows rows) {
+        return new UnsharedInput(indexSchema(atom, rows, false));
+    }
+
     /** Begins the given parts of the join of one input for each atom. */
     public void start(List<? extends AtomInput> inputs, PartRange parts) {
         release();
@@ -105,12 +135,11 @@ public final class LocalJoin {
         int offset = ThreadLocalRandom.current().nextInt(tries.length);
         for (int turn = 0; turn < tries.length; turn++) {
             AtomTrie trie = tries[(offset + turn) % tries.length];
-            trie.index = index(inputs.get(trie.atom), trie.atom);
+            trie.index = inputs.get(trie.atom).index(cores);
             if (trie.index.all() == 0) {
                 return;
             }
-            boolean divides =
-                    trie.atom == schemas.first() && !order.partitioner().outOfCore();
+            boolean divides = trie.atom == schemas.first && !order.partitioner().outOfCore();
             nest.root.blank(trie.atom)[0] = divides ? trie.index.of(parts) : trie.index.all();
         }
         nest.root.size = 1;
@@ -150,15 +179,6 @@ public final class LocalJoin {
         for (AtomTrie trie : tries) {
             trie.index = null;
         }
-    }
-
-    private TrieIndex index(AtomInput input, int atom) {
-        ColumnarRows rows = input.rows(cores);
-        boolean servesAll = rows.masks() == null;
-        boolean borrows =
-                atom == schemas.first() && servesAll && schemas.twin() >= 0 && input.isSharedWith(schemas.twin());
-        IndexSchema schema = schemas.byAtom().get(borrows ? schemas.twin() : atom);
-        return input.index(List.of(schema, servesAll ? -1 : atom), () -> new TrieIndex(rows, atom, schema, cores));
     }
 
     private boolean nextBatch() {
@@ -213,7 +233,7 @@ public final class LocalJoin {
             System.arraycopy(batch.counts(), 0, counts, 0, batch.size);
         }
         for (AtomTrie trie : tries) {
-            boolean isOneRow = JoinQuery.has(nest.scanned(), trie.atom) && trie.index.input.weights() == null;
+            boolean isOneRow = JoinQuery.has(nest.scanned(), trie.atom) && !trie.index.isWeighted();
             if (!isOneRow && !JoinQuery.has(nest.spent(), trie.atom)) {
                 long[] ranges = batch.ranges(trie.atom);
                 for (int i = 0; i < batch.size; i++) {

@@ -94,7 +94,7 @@ final class LoopNest {
 
     private JoinLoop loop(JoinOrder.Intersect intersect, TupleBatch outer, TupleBatch batch) {
         TupleValue[] sides = IntStream.of(JoinQuery.members(intersect.atoms()))
-                .mapToObj(atom -> new TupleValue(tries[atom], depths[atom]++))
+                .mapToObj(atom -> tries[atom].key(depths[atom]++))
                 .toArray(TupleValue[]::new);
         values[intersect.variable()] = sides[0];
         return new IntersectLoop(outer, batch, sides);
@@ -118,15 +118,15 @@ final class LoopNest {
         List<ScanLoop.Window> windows = new ArrayList<>();
         limits.forEach((measure, its) -> windows.add(new ScanLoop.Window(value(measure), its, capacity)));
         for (int variable : scan.binds()) {
-            values[variable] = tries[atom].value(
-                    IndexSchema.IndexColumn.key(query.atom(atom).column(variable)));
+            values[variable] = new TupleValue(tries[atom], query.atom(atom).column(variable), TupleValue.Kind.KEY);
         }
         scanned |= 1L << atom;
         return new ScanLoop(outer, batch, tries[atom], windows);
     }
 
     private TupleValue value(Measure measure) {
-        return tries[measure.atom()].value(IndexSchema.IndexColumn.of(measure));
+        TupleValue.Kind kind = measure.floating() ? TupleValue.Kind.FLOATING : TupleValue.Kind.INTEGER;
+        return new TupleValue(tries[measure.atom()], measure.column(), kind);
     }
 
     /** A condition is tested at the scan of its last atom; a late one, at the last scan of all. */

@@ -2,7 +2,6 @@ package hypercube.core.join;
 
 import hypercube.core.query.AtomColumn;
 import hypercube.core.query.JoinQuery;
-import hypercube.core.tile.WordColumn;
 import hypercube.core.tile.WordHash;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -201,7 +200,9 @@ final class MergeLoop implements JoinLoop {
             hash = WordHash.index(hash + given[key][tuple]);
         }
         for (int column = 0; column < readFrom.length; column++) {
-            hash = WordHash.index(hash + read(column).digest(row(column, given[readFrom[column]][tuple])));
+            AtomColumn read = frontier.read.get(column);
+            int position = TrieIndex.from(given[readFrom[column]][tuple]);
+            hash = WordHash.index(hash + tries[read.atom()].index.digest(read.column(), position));
         }
         int at = WordHash.slot(hash, slots.length);
         for (; slots[at] != 0; at = at + 1 == slots.length ? 0 : at + 1) {
@@ -223,22 +224,14 @@ final class MergeLoop implements JoinLoop {
 
     private boolean readsAlike(int tuple, int group) {
         for (int column = 0; column < readFrom.length; column++) {
-            int own = row(column, given[readFrom[column]][tuple]);
-            int theirs = row(column, groups[readFrom[column]][group]);
-            if (own != theirs && !read(column).same(own, theirs)) {
+            AtomColumn read = frontier.read.get(column);
+            int own = TrieIndex.from(given[readFrom[column]][tuple]);
+            int theirs = TrieIndex.from(groups[readFrom[column]][group]);
+            if (own != theirs && !tries[read.atom()].index.isSame(read.column(), own, theirs)) {
                 return false;
             }
         }
         return true;
-    }
-
-    private WordColumn read(int column) {
-        AtomColumn read = frontier.read.get(column);
-        return tries[read.atom()].index.input.columns()[read.column()];
-    }
-
-    private int row(int column, long range) {
-        return tries[frontier.read.get(column).atom()].index.rows[TrieIndex.from(range)];
     }
 
     /** These tuples have outlived their outer batches, so they inherit nothing. */

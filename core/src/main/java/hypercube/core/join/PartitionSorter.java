@@ -1,178 +1,158 @@
 package hypercube.core.join;
 
-import hypercube.core.tile.WordHash;
+import hypercube.core.tile.RecordField;
 import java.util.Arrays;
 
-/** Orders one partition after another. Equal first keys need only be neighbours, so those are grouped by hashing. */
+/**
+ * Orders one partition after another by the slots of a {@link KeyDirectory}, sorts each slot, and fills the directory.
+ *
+ * <p>Most slots have a few rows, and sorting those one slot at a time would mispredict a branch for each row. So the
+ * partition is first dealt by the highest bits of its first two columns, and then by slot. That leaves few rows out of
+ * order, and one pass finds them.
+ */
 final class PartitionSorter {
-    /** So sparse a table seldom makes a search take a second step. */
-    private static final int SLOTS_PER_ROW = 4;
+    /** A longer slot that is out of order is sorted afresh. */
+    private static final int MOST_MENDED_ROWS = 64;
 
-    private static final int MOST_SPARSE_SLOTS = 1 << 18;
-    private static final int WORTH_PRESORTING_ROWS = 4;
-    private static final int PRESORT_BITS = 9;
+    private static final int FEWEST_ROUGH_BITS = 3;
+    private static final int SAMPLED_ROWS = 16;
 
-    private final IndexSchema schema;
-    private final long[][] indexColumns;
-    private final int[] rows;
-    private final Runnable stopIfCancelled;
-    private final int[] starts = new int[(1 << PRESORT_BITS) + 1];
+    private final byte[] records;
+    private final RadixPartitions partitions;
+    private final KeyDirectory directory;
+    private final RecordSorter sorter;
+    private final RecordField first;
+    /** The first again, if only that orders the rows. */
+    private final RecordField second;
 
-    /** Each holds a group's number, from 1, or 0. */
-    private int[] slots = {};
+    private final long inversion;
+    /** By slot of the partition in hand. */
+    private final int[] ends;
 
-    private int[] groupOf = {};
-    private int[] ends = {};
-    private int[] order = {};
-    private long[] words = {};
+    private int[] roughEnds = {};
 
-    PartitionSorter(IndexSchema schema, long[][] indexColumns, int[] rows, Runnable stopIfCancelled) {
-        this.schema = schema;
-        this.indexColumns = indexColumns;
-        this.rows = rows;
-        this.stopIfCancelled = stopIfCancelled;
+    PartitionSorter(RadixPartitions partitions, KeyDirectory directory, RecordSorter sorter) {
+        int secondLevel = Math.min(1, sorter.levels() - 1);
+        this.records = partitions.records;
+        this.partitions = partitions;
+        this.directory = directory;
+        this.sorter = sorter;
+        this.first = sorter.field(0);
+        this.second = sorter.field(secondLevel);
+        this.inversion = sorter.inversion(secondLevel);
+        this.ends = new int[directory.slots() >> partitions.bits];
     }
 
-    /** Returns how many first keys differ. */
-    int sort(int from, int to) {
-        int size = to - from;
-        if (size <= 1) {
-            return size;
-        }
-        makeRoom(size);
-        int groups = 1;
-        if (schema.sortedKeys() == 0) {
-            Arrays.setAll(order, i -> from + i);
-            sortRun(0, size, 0);
+    void sort(int partition) {
+        int from = partitions.starts[partition];
+        int size = partitions.starts[partition + 1] - from;
+        if (sorter.makeRoom(size)) {
+            dealRoughly(from, size);
+            findSlots(sorter.scratch, size, sorter.digits);
+            sorter.deal(sorter.scratch, 0, size, records, from, ends, ends.length);
+            mend(from, size);
         } else {
-            groups = group(indexColumns[0], from, size);
-            if (groups == size) {
-                return groups;
+            sorter.dealInPlace(from, from + size, at -> slot(records, at), ends);
+            for (int slot = 0, start = from; slot < ends.length; start = ends[slot++]) {
+                sorter.sort(start, ends[slot], 0);
             }
-            place(from, size, groups);
-            sortGroups(groups);
         }
-        for (long[] indexColumn : indexColumns) {
-            permute(indexColumn, from, size);
-        }
+        directory.starts[partition * ends.length] = from;
+        System.arraycopy(ends, 0, directory.starts, partition * ends.length + 1, ends.length - 1);
+    }
+
+    /** Leaves the records in the scratch space. Negative doubles come out in the wrong order, which only costs time. */
+    private void dealRoughly(int from, int size) {
+        int bits = Math.max(FEWEST_ROUGH_BITS, RecordSorter.digitBits(size / 2));
+        int secondBits = bits - bits / 3;
+        int firstShift = RecordSorter.shiftFor(first.most() - first.least(), bits - secondBits);
+        long span = second.most() - second.least();
+        boolean byLogarithm = isSkewed(from, size, span);
+        int secondShift = RecordSorter.shiftFor(byLogarithm ? logarithm(span) : span, secondBits);
+        int[] digits = sorter.digits;
         for (int i = 0; i < size; i++) {
-            order[i] = rows[order[i]];
+            long high = first.get(records, from + i) - first.least() >>> firstShift;
+            long distance = second.get(records, from + i) - second.least();
+            digits[i] = (int) (high << secondBits | (byLogarithm ? logarithm(distance) : distance) >>> secondShift);
         }
-        System.arraycopy(order, 0, rows, from, size);
-        return groups;
+        roughEnds = roughEnds.length < 1 << bits ? new int[1 << bits] : roughEnds;
+        sorter.deal(records, from, size, sorter.scratch, 0, roughEnds, 1 << bits);
     }
 
-    private void makeRoom(int size) {
-        if (order.length < size) {
-            int room = size + size / 8;
-            int grouped = schema.sortedKeys() == 0 ? 0 : room;
-            slots = new int[slotCount(grouped)];
-            groupOf = new int[grouped];
-            ends = new int[grouped + 2];
-            order = new int[room];
-            words = new long[room + 1];
+    /** Whether most of the second column's values are near its least, as amounts are. */
+    private boolean isSkewed(int from, int size, long span) {
+        int small = 0;
+        for (int i = 0; i < Math.min(size, SAMPLED_ROWS); i++) {
+            small += SortedArrays.less(second.get(records, from + i), second.least() + (span >>> 4));
         }
+        return span > 0 && 2 * small > SAMPLED_ROWS;
     }
 
-    private static int slotCount(int size) {
-        return (int) Math.min((long) SLOTS_PER_ROW * size, Math.max(MOST_SPARSE_SLOTS, size + size / 2L));
+    /** Grows about as the logarithm does, from 0. */
+    private static long logarithm(long distance) {
+        return Double.doubleToRawLongBits(distance + 1.0) - Double.doubleToRawLongBits(1.0);
     }
 
-    /** Numbers the keys as they come. Whether a key is new is unpredictable, so nothing branches on that. */
-    private int group(long[] keys, int from, int size) {
-        int slotCount = slotCount(size);
-        Arrays.fill(slots, 0, slotCount, 0);
-        int groups = 0;
+    private void findSlots(byte[] source, int size, int[] slots) {
         for (int i = 0; i < size; i++) {
-            long key = keys[from + i];
-            // A free slot then seems to hold this very key.
-            words[0] = key;
-            int at = WordHash.slot(key, slotCount);
-            while (words[slots[at]] != key) {
-                at = at + 1 == slotCount ? 0 : at + 1;
-            }
-            int isNew = slots[at] - 1 >>> 31;
-            groups += isNew;
-            int group = groupOf[i] = slots[at] |= groups & -isNew;
-            words[group] = key;
+            slots[i] = slot(source, i);
         }
-        return groups;
     }
 
-    /** Leaves the end of group {@code g} in {@code ends[g]}. */
-    private void place(int from, int size, int groups) {
-        Arrays.fill(ends, 0, groups + 2, 0);
-        for (int i = 0; i < size; i++) {
-            ends[groupOf[i] + 1]++;
-        }
-        for (int group = 1; group <= groups; group++) {
-            ends[group + 1] += ends[group];
-        }
-        if (needsSorting(1, size / groups) && size / groups >= WORTH_PRESORTING_ROWS) {
-            presort(indexColumns[1], from, size);
-            for (int i = 0; i < size; i++) {
-                order[ends[groupOf[slots[i]]]++] = from + slots[i];
-            }
-        } else {
-            for (int i = 0; i < size; i++) {
-                order[ends[groupOf[i]]++] = from + i;
+    private int slot(byte[] source, int position) {
+        return KeyDirectory.slotInSection(first.get(source, position), partitions.bits, ends.length);
+    }
+
+    private void mend(int from, int size) {
+        int[] suspects = Arrays.copyOf(sorter.digits, findSuspects(from, size, sorter.digits));
+        int sortedUntil = from;
+        for (int suspect : suspects) {
+            if (suspect >= sortedUntil) {
+                int slot = slot(records, suspect);
+                int start = slot == 0 ? from : ends[slot - 1];
+                sortedUntil = mendSlot(start, suspect, ends[slot]);
             }
         }
     }
 
-    /** Leaves the rows in {@code slots}, roughly in order. Groups that are filled so have little left to mispredict. */
-    private void presort(long[] indexColumn, int from, int size) {
-        long least = Long.MAX_VALUE;
-        long most = Long.MIN_VALUE;
-        for (int i = from; i < from + size; i++) {
-            least = Math.min(least, indexColumn[i]);
-            most = Math.max(most, indexColumn[i]);
+    /** Returns the position from which the records, and their predecessors, are as they were. */
+    private int mendSlot(int from, int suspect, int to) {
+        if (to - from > MOST_MENDED_ROWS) {
+            sorter.sort(from, to, 0);
+            return to;
         }
-        int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(most - least) - PRESORT_BITS);
-        Arrays.fill(starts, 0);
+        int at = suspect;
+        while (at < to && sorter.insert(from, at, 0)) {
+            at++;
+        }
+        return Math.min(to, at + 1);
+    }
+
+    /** Lists the records that may belong before their predecessors in the same slot, and returns their number. */
+    private int findSuspects(int from, int size, int[] list) {
+        // Until the list grows over them, its entries say which records have a predecessor.
+        Arrays.fill(list, 0, size, 1);
+        list[0] = 0;
+        for (int end : ends) {
+            list[end - from] = 0;
+        }
+        boolean tiesMatter = sorter.levels() > 2;
+        int count = 0;
+        long lastKey = 0;
+        long lastWord = 0;
         for (int i = 0; i < size; i++) {
-            starts[1 + (int) (indexColumn[from + i] - least >>> shift)]++;
+            long key = first.get(records, from + i);
+            long word = RecordSorter.ordered(second.get(records, from + i), inversion);
+            long sameKey = -SortedArrays.equal(key, lastKey);
+            long own = key ^ (key ^ word) & sameKey;
+            long previous = lastKey ^ (lastKey ^ lastWord) & sameKey;
+            int isDoubtful = tiesMatter ? 1 - SortedArrays.less(previous, own) : SortedArrays.less(own, previous);
+            int isSuspect = list[i] & isDoubtful;
+            list[count] = from + i;
+            count += isSuspect;
+            lastKey = key;
+            lastWord = word;
         }
-        for (int bucket = 1; bucket < starts.length; bucket++) {
-            starts[bucket] += starts[bucket - 1];
-        }
-        for (int i = 0; i < size; i++) {
-            slots[starts[(int) (indexColumn[from + i] - least >>> shift)]++] = i;
-        }
-    }
-
-    private void sortGroups(int groups) {
-        for (int group = 1; group <= groups; group++) {
-            if (needsSorting(1, ends[group] - ends[group - 1])) {
-                sortRun(ends[group - 1], ends[group], 1);
-            }
-        }
-    }
-
-    private boolean needsSorting(int indexColumn, int run) {
-        return indexColumn < schema.sortedColumns()
-                && run > (indexColumn < schema.sortedKeys() ? 1 : TrieIndex.SHORT_RUN);
-    }
-
-    /** Sorts by one column, and then each run of equal words by the next. */
-    private void sortRun(int from, int to, int indexColumn) {
-        long[] held = indexColumns[indexColumn];
-        for (int i = from; i < to; i++) {
-            words[i] = held[order[i]];
-        }
-        SortedArrays.sort(words, order, from, to, stopIfCancelled);
-        for (int start = from, end; start < to && needsSorting(indexColumn + 1, to - start); start = end) {
-            end = SortedArrays.endOfRun(words, start, to);
-            if (needsSorting(indexColumn + 1, end - start)) {
-                sortRun(start, end, indexColumn + 1);
-            }
-        }
-    }
-
-    private void permute(long[] indexColumn, int from, int size) {
-        System.arraycopy(indexColumn, from, words, 0, size);
-        for (int i = 0; i < size; i++) {
-            indexColumn[from + i] = words[order[i] - from];
-        }
+        return count;
     }
 }

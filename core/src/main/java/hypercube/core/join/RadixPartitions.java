@@ -1,44 +1,55 @@
 package hypercube.core.join;
 
-import hypercube.core.tile.ColumnarRows;
+import hypercube.core.tile.BlockCursor;
 import hypercube.core.tile.ParallelLoop;
+import hypercube.core.tile.RecordLayout;
+import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.WordHash;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 
 /**
- * The columns of the rows that serve an atom, scattered into partitions by the high bits of a hash. Scattered writes
- * stall where scattered reads overlap, so a segment is partitioned within the cache, and then copied in whole runs.
+ * The records of the rows that serve an atom, scattered into partitions by the high bits of a hash. The blocks are read
+ * twice, to count and then to scatter, so that the rows are never held in any form between the two.
  */
 final class RadixPartitions {
-    private static final int SEGMENT_ROWS = 1 << 15;
-    private static final int PARTITION_ROWS = 1 << 13;
+    private static final int PARTITION_BYTES = 256 << 10;
     private static final int MAX_BITS = 10;
+    private static final int CACHED_BYTES = 4 << 20;
+    private static final int CACHE_LINE_BYTES = 64;
 
+    final int bits;
     final int[] starts;
-    final int[] rows;
-    final long[][] indexColumns;
+    final byte[] records;
 
-    private final ColumnarRows input;
-    private final int atom;
     private final IndexSchema schema;
+    private final RowOrder order;
+    private final List<TileBlock> blocks;
+    private final Runnable stopIfCancelled;
     private final int count;
-    /** The partition of each row that serves the atom, from the start of its segment on. */
-    private final short[] partitionOf;
-    /** By segment and partition: first how many rows, and then where they go. */
-    private final int[][] targets;
 
-    RadixPartitions(ColumnarRows input, int atom, IndexSchema schema, ParallelLoop cores) {
-        this.input = input;
-        this.atom = atom;
+    RadixPartitions(IndexSchema schema, ParallelLoop cores) {
         this.schema = schema;
-        int bits = Integer.SIZE - Integer.numberOfLeadingZeros(input.size() / PARTITION_ROWS);
-        boolean divided = schema.isKeyed() || !schema.classes().isEmpty();
-        count = divided ? 1 << Math.max(PartRange.BITS, schema.isKeyed() ? Math.min(bits, MAX_BITS) : 0) : 1;
-        int segments = (input.size() + SEGMENT_ROWS - 1) / SEGMENT_ROWS;
-        partitionOf = new short[input.size()];
-        targets = new int[segments][count];
-        cores.stretches(segments, input.size(), (first, last) -> new Scatterer().classify(first, last));
+        this.order = schema.contents.order();
+        this.blocks = schema.rows.blocks();
+        this.stopIfCancelled = cores.stopIfCancelled();
+        long rows = schema.rows.size();
+        int forCache = Long.SIZE - Long.numberOfLeadingZeros(schema.recordBytes(rows) / PARTITION_BYTES);
+        int forSlices = order.classes().isEmpty() ? 0 : PartRange.BITS;
+        this.bits = Math.max(forSlices, order.isKeyed() ? Math.min(forCache, MAX_BITS) : 0);
+        this.count = 1 << bits;
 
-        starts = new int[count + 1];
+        // By a stretch's first block and by partition: first how many rows, and then where they go.
+        int[][] targets = new int[blocks.size()][];
+        cores.stretches(blocks.size(), rows, (first, last) -> targets[first] = new Scatterer().count(first, last));
+        this.starts = place(Arrays.stream(targets).filter(Objects::nonNull).toArray(int[][]::new));
+        this.records = new byte[Math.toIntExact(schema.recordBytes(starts[count]))];
+        cores.stretches(blocks.size(), rows, (first, last) -> new Scatterer().scatter(first, last, targets[first]));
+    }
+
+    private int[] place(int[][] targets) {
+        int[] firsts = new int[count + 1];
         int size = 0;
         for (int partition = 0; partition < count; partition++) {
             for (int[] target : targets) {
@@ -46,105 +57,115 @@ final class RadixPartitions {
                 target[partition] = size;
                 size += run;
             }
-            starts[partition + 1] = size;
+            firsts[partition + 1] = size;
         }
-        rows = new int[size];
-        indexColumns = new long[schema.copied()][];
-        cores.each(indexColumns.length, size, indexColumn -> indexColumns[indexColumn] = new long[rows.length]);
-        cores.stretches(segments, input.size(), (first, last) -> new Scatterer().scatterSegments(first, last));
+        return firsts;
     }
 
-    /** One thread's work on one segment after another. */
+    /** One thread's work on one block after another. */
     private final class Scatterer {
-        private final int[] sources = new int[Math.min(SEGMENT_ROWS, input.size())];
-        private final long[] words = new long[sources.length];
-        private int size;
+        private final BlockCursor cursor = schema.rows.newCursor();
+        private int[] partitions = {};
+        private long[] rowHashes = {};
+        private byte[] staged = {};
+        /** The rows that may be dealt before the partitions must be touched again. */
+        private int untilTouch;
+        /** Written so that the reads that fill the cache are not optimised away. */
+        int touched;
 
-        void classify(int first, int last) {
-            int[] classes = schema.classes().stream().mapToInt(column -> column).toArray();
-            for (int segment = first; segment < last; segment++) {
-                select(segment);
-                if (schema.isKeyed()) {
-                    hashKeys(input.words(schema.indexColumns().get(0).column()), classes);
-                } else {
-                    for (int i = 0; i < size; i++) {
-                        words[i] = input.hash(classes, sources[i]);
+        int[] count(int first, int last) {
+            int[] counts = new int[count];
+            for (int block = first; block < last; block++) {
+                open(block);
+                histogram(counts);
+            }
+            return counts;
+        }
+
+        void scatter(int first, int last, int[] targets) {
+            boolean needsHeap = schema.needsHeap();
+            for (int block = first; block < last; block++) {
+                open(block);
+                int bytes = Math.multiplyExact(cursor.picked(), schema.layout.stagedStride());
+                staged = staged.length < bytes ? new byte[bytes] : staged;
+                schema.layout.stage(cursor, needsHeap ? schema.rows.heapStart(block) : 0, staged);
+                deal(targets);
+            }
+        }
+
+        private void histogram(int[] counts) {
+            for (int i = 0, size = cursor.picked(); i < size; i++) {
+                counts[partitions[i]]++;
+            }
+        }
+
+        private void deal(int[] targets) {
+            int stride = schema.layout.recordBytes();
+            for (int from = 0, to; from < cursor.picked(); from = to) {
+                if (untilTouch == 0) {
+                    untilTouch = records.length > CACHED_BYTES ? touch(targets, stride) : Integer.MAX_VALUE;
+                }
+                to = from + Math.min(untilTouch, cursor.picked() - from);
+                untilTouch -= to - from;
+                deal(targets, from, to, stride);
+            }
+        }
+
+        private void deal(int[] targets, int from, int to, int stride) {
+            for (int i = from, step = schema.layout.stagedStride(); i < to; i++) {
+                RecordLayout.copy(staged, i * step, records, targets[partitions[i]]++ * stride, stride);
+            }
+        }
+
+        /**
+         * Scattered writes stall where scattered reads overlap, so each partition's next cache line is read first. Returns
+         * about how many rows fill those lines.
+         */
+        private int touch(int[] targets, int stride) {
+            int sum = 0;
+            int last = records.length - 1 - CACHE_LINE_BYTES;
+            for (int target : targets) {
+                sum += records[Math.min(last, target * stride) + CACHE_LINE_BYTES];
+            }
+            touched = sum;
+            return count * Math.max(1, CACHE_LINE_BYTES / stride - 1);
+        }
+
+        /** Finds the partition of each of the block's rows that serves the atom. */
+        private void open(int block) {
+            stopIfCancelled.run();
+            cursor.open(blocks.get(block), schema.contents.atom());
+            int size = cursor.picked();
+            partitions = partitions.length < size ? new int[size] : partitions;
+            SlicePartitioner partitioner = order.partitioner();
+            if (order.isKeyed() && count > 1) {
+                hashKeys(cursor.words(order.hashed()), size);
+            }
+            if (partitioner != null && !(order.isKeyed() && partitioner.heavy().isEmpty())) {
+                hashRows(size);
+                long[] keys = order.isKeyed() ? cursor.words(order.hashed()) : null;
+                for (int i = 0; i < size; i++) {
+                    if (keys == null || partitioner.isHeavy(keys[i])) {
+                        partitions[i] = WordHash.range(rowHashes[i], count);
                     }
                 }
-                histogram(segment * SEGMENT_ROWS, targets[segment]);
             }
         }
 
-        void scatterSegments(int first, int last) {
-            int[] places = new int[sources.length];
-            int[] dealt = new int[sources.length];
-            int[] ends = new int[count];
-            for (int segment = first; segment < last; segment++) {
-                select(segment);
-                place(segment, places, ends);
+        private void hashKeys(long[] keys, int size) {
+            for (int i = 0; i < size; i++) {
+                partitions[i] = (int) (WordHash.index(keys[i]) >>> -bits);
+            }
+        }
+
+        private void hashRows(int size) {
+            rowHashes = rowHashes.length < size ? new long[size] : rowHashes;
+            Arrays.fill(rowHashes, 0, size, 0);
+            for (int column : order.classes()) {
+                long[] digests = cursor.digests(column);
                 for (int i = 0; i < size; i++) {
-                    dealt[places[i]] = sources[i];
+                    rowHashes[i] = WordHash.route(rowHashes[i] + digests[i]);
                 }
-                copy(dealt, ends, rows, targets[segment]);
-                for (int indexColumn = 0; indexColumn < indexColumns.length; indexColumn++) {
-                    scatter(input.words(schema.indexColumns().get(indexColumn).column()), places);
-                    schema.indexColumns().get(indexColumn).encode(words, size);
-                    copy(words, ends, indexColumns[indexColumn], targets[segment]);
-                }
-            }
-        }
-
-        private void select(int segment) {
-            int from = segment * SEGMENT_ROWS;
-            int to = from + Math.min(SEGMENT_ROWS, input.size() - from);
-            long[] masks = input.masks();
-            int selected = 0;
-            for (int row = from; row < to; row++) {
-                sources[selected] = row;
-                selected += masks == null ? 1 : (int) (masks[row] >>> atom) & 1;
-            }
-            size = selected;
-        }
-
-        private void hashKeys(long[] keys, int[] classes) {
-            for (int i = 0; i < size; i++) {
-                words[i] = WordHash.index(keys[sources[i]]);
-            }
-            if (schema.partitioner() != null && !schema.partitioner().heavy().isEmpty()) {
-                for (int i = 0; i < size; i++) {
-                    if (schema.partitioner().isHeavy(keys[sources[i]])) {
-                        words[i] = input.hash(classes, sources[i]);
-                    }
-                }
-            }
-        }
-
-        private void histogram(int base, int[] counts) {
-            for (int i = 0; i < size; i++) {
-                counts[partitionOf[base + i] = (short) WordHash.range(words[i], count)]++;
-            }
-        }
-
-        private void place(int segment, int[] places, int[] ends) {
-            for (int partition = 0, start = 0; partition < count; partition++) {
-                ends[partition] = start;
-                int next = segment + 1 < targets.length ? targets[segment + 1][partition] : starts[partition + 1];
-                start += next - targets[segment][partition];
-            }
-            for (int i = 0, base = segment * SEGMENT_ROWS; i < size; i++) {
-                places[i] = ends[partitionOf[base + i]]++;
-            }
-        }
-
-        private void scatter(long[] column, int[] places) {
-            for (int i = 0; i < size; i++) {
-                words[places[i]] = column[sources[i]];
-            }
-        }
-
-        private void copy(Object dealt, int[] ends, Object into, int[] target) {
-            for (int partition = 0, start = 0; partition < count; start = ends[partition++]) {
-                System.arraycopy(dealt, start, into, target[partition], ends[partition] - start);
             }
         }
     }

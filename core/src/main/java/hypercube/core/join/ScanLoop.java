@@ -86,8 +86,8 @@ final class ScanLoop implements JoinLoop {
         this.batch = batch;
         this.trie = trie;
         this.windows = windows.toArray(Window[]::new);
-        this.seeksLow = trie.schema.seeks() && windows.get(0).isLimited(false);
-        this.seeksHigh = trie.schema.seeks() && windows.get(0).isLimited(true);
+        this.seeksLow = trie.order.seeks() && windows.get(0).isLimited(false);
+        this.seeksHigh = trie.order.seeks() && windows.get(0).isLimited(true);
         this.binarySearch = new BatchedBinarySearch(outer.capacity);
         this.waiting = new long[outer.capacity];
         this.words = new long[batch.capacity];
@@ -100,8 +100,8 @@ final class ScanLoop implements JoinLoop {
         for (Window window : windows) {
             window.open(outer, words);
         }
-        if (trie.schema.seeks()) {
-            seek(trie.index.indexColumns[trie.schema.sortedKeys()], windows[0], outer.size);
+        if (trie.order.seeks()) {
+            seek(windows[0].measure, windows[0], outer.size);
         }
     }
 
@@ -119,7 +119,7 @@ final class ScanLoop implements JoinLoop {
     }
 
     /** What is left of a long run may count as short, and is then taken whole like any other. */
-    private void seek(long[] sorted, Window window, int count) {
+    private void seek(TupleValue sorted, Window window, int count) {
         if (seeksLow) {
             long[] firsts = binarySearch.seek(sorted, waiting, window.lows, count, TrieIndex.SHORT_RUN);
             for (int i = 0; i < count; i++) {

@@ -1,77 +1,75 @@
 package hypercube.core.join;
 
-import hypercube.core.query.ImpliedBounds;
-import hypercube.core.query.JoinQuery;
-import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.ParallelLoop;
+import hypercube.core.tile.RecordField;
+import hypercube.core.tile.RecordLayout;
+import hypercube.core.tile.WordColumn;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 
 /**
- * One atom's rows in one region, as a trie laid flat. The rows are ordered by their keys, so those that agree with what
- * is bound so far are a range, and binding one more key narrows it. A hash table finds the ranges of the first key.
+ * One atom's rows in one region, as a trie laid flat. The rows are {@link RecordLayout narrow records}, ordered by their
+ * keys, so those that agree with what is bound so far are a range, and binding one more key narrows it. A directory
+ * finds the ranges of the first key. The index is the only unpacked copy of its rows.
  *
  * <p>A range is packed in a word, and 0 is the empty one.
  */
 public final class TrieIndex {
-    /** A run of at most this many rows is quicker to test than to sort by a measure and search. */
+    /** A run of at most this many rows is quicker to test than to search. */
     static final int SHORT_RUN = 8;
 
-    /** A row's position, its fingerprint, and its part of the hash table if no other row has its key. */
-    private static final int OVERHEAD_BYTES = 38;
+    /** With at most so many rows for a first key on average, a lookup fetches them all. */
+    private static final int FEW_ROWS_PER_KEY = 5;
 
-    /** Rows that take no more than this, by {@link #rowBytes}, have few enough keys for the hash table. */
-    public static final long MAX_BYTES = (2L * Long.BYTES + OVERHEAD_BYTES) * KeyHashTable.MAX_KEYS;
+    final RecordLayout layout;
+    final byte[] records;
+    final int size;
+    /** Null if no key orders the rows. */
+    final KeyDirectory firstKeys;
 
-    final ColumnarRows input;
-    final long[][] indexColumns;
-    /** For each position, its row in the input. */
-    final int[] rows;
+    final boolean hasFewRowsPerKey;
 
-    final KeyHashTable firstKeys;
+    private final byte[] heap;
+    /** Where each of some equal ranges of hashes begins. */
+    private final int[] sectionStarts;
 
-    private final IndexSchema schema;
-    private final int[] partitionStarts;
-    private final long[] weightsBefore;
-    private final char[][] fingerprints;
+    private final RunningWeights weights;
+    private final Map<Integer, SortedKeys> intersected = new HashMap<>();
 
-    /** Indexes those of the rows that serve the atom, by radix: each partition fits the cache, and is ordered there. */
-    TrieIndex(ColumnarRows input, int atom, IndexSchema schema, ParallelLoop cores) {
-        var partitions = new RadixPartitions(input, atom, schema, cores);
-        this.input = input;
-        this.schema = schema;
-        this.indexColumns = partitions.indexColumns;
-        this.rows = partitions.rows;
-        this.fingerprints = new char[indexColumns.length][];
-        this.partitionStarts = partitions.starts;
-        var distinct = new AtomicInteger();
-        if (schema.sortedColumns() > 0) {
-            cores.stretches(partitionStarts.length - 1, rows.length, (first, last) -> {
-                var sorter = new PartitionSorter(schema, indexColumns, rows, cores.stopIfCancelled());
-                for (int partition = first; partition < last; partition++) {
-                    distinct.addAndGet(sorter.sort(partitionStarts[partition], partitionStarts[partition + 1]));
-                }
-            });
+    /**
+     * @param heap that of the schema's rows, if it {@link IndexSchema#needsHeap needs} it
+     * @param tryReserve is asked for the bytes of fingerprints, which only save time
+     */
+    public TrieIndex(IndexSchema schema, byte[] heap, LongPredicate tryReserve, ParallelLoop cores) {
+        var partitions = new RadixPartitions(schema, cores);
+        int count = partitions.starts.length - 1;
+        RowOrder order = schema.contents.order();
+        this.layout = schema.layout;
+        this.records = partitions.records;
+        this.heap = heap;
+        this.size = partitions.starts[count];
+        this.firstKeys = order.sortedKeys() == 0 ? null : new KeyDirectory(size, Math.max(count, PartRange.COUNT));
+        this.sectionStarts = firstKeys == null ? partitions.starts : firstKeys.starts;
+        var distinct = new AtomicLong();
+        if (firstKeys != null) {
+            cores.stretches(
+                    count,
+                    size,
+                    (first, last) -> distinct.addAndGet(sort(partitions, first, last, order, cores.stopIfCancelled())));
+        } else if (order.seeks()) {
+            new RecordSorter(records, layout, order, cores.stopIfCancelled()).sort(0, size, 0);
         }
-        this.firstKeys = schema.sortedKeys() == 0 || schema.partitioner() != null
-                ? null
-                : new KeyHashTable(indexColumns[0], partitionStarts, distinct.get(), cores);
-        this.weightsBefore = input.weights() == null ? null : new long[rows.length + 1];
-        if (weightsBefore != null) {
-            Arrays.setAll(weightsBefore, at -> at == 0 ? 0 : weightsBefore[at - 1] + input.weight(rows[at - 1]));
+        this.hasFewRowsPerKey = size <= FEW_ROWS_PER_KEY * distinct.get();
+        for (int column : schema.contents.intersected()) {
+            RecordField field = layout.column(column).words();
+            boolean hasFingerprints = !hasFewRowsPerKey && tryReserve.test((long) Character.BYTES * size);
+            intersected.put(
+                    column, new SortedKeys(records, field, hasFingerprints ? fingerprints(field, cores) : null));
         }
-    }
-
-    /** About what a row's mask and its place in the indexes of all these atoms take. */
-    public static long rowBytes(JoinQuery query, long atoms) {
-        long measures = ImpliedBounds.measures(query.bounds()).stream()
-                .filter(measure -> JoinQuery.has(atoms, measure.atom()))
-                .count();
-        long keys = IntStream.of(JoinQuery.members(atoms))
-                .map(atom -> query.atom(atom).keys().size())
-                .sum();
-        return Long.BYTES * (1 + keys + measures) + (long) OVERHEAD_BYTES * Long.bitCount(atoms);
+        this.weights = layout.weights().mask() == 0 ? null : new RunningWeights(records, layout.weights(), size);
     }
 
     static long range(int from, int to) {
@@ -104,50 +102,99 @@ public final class TrieIndex {
     }
 
     long all() {
-        return range(0, rows.length);
+        return range(0, size);
     }
 
     /** Rows that nothing divides are all in the last part. */
     long of(PartRange parts) {
-        int partitions = partitionStarts.length - 1;
+        long sections = sectionStarts.length - 1;
         return range(
-                partitionStarts[parts.from() * partitions / PartRange.COUNT],
-                partitionStarts[parts.to() * partitions / PartRange.COUNT]);
+                sectionStarts[(int) (parts.from() * sections / PartRange.COUNT)],
+                sectionStarts[(int) (parts.to() * sections / PartRange.COUNT)]);
     }
 
-    /** What a {@link FingerprintFilter} reads of a column of keys. */
-    synchronized char[] fingerprints(int indexColumn) {
-        if (fingerprints[indexColumn] == null) {
-            char[] made = new char[rows.length + FingerprintFilter.STRIDE];
-            long[] keys = indexColumns[indexColumn];
-            ParallelLoop.UNCANCELLABLE.stretches(keys.length, keys.length, (from, to) -> {
-                for (int at = from; at < to; at++) {
-                    made[at] = FingerprintFilter.fingerprint(keys[at]);
-                }
-            });
-            fingerprints[indexColumn] = made;
+    /** A field's word at the start of each range. */
+    void gather(RecordField field, long[] ranges, int count, long[] words) {
+        for (int i = 0; i < count; i++) {
+            words[i] = field.get(records, from(ranges[i]));
         }
-        return fingerprints[indexColumn];
+    }
+
+    SortedKeys keys(int intersectedColumn) {
+        return intersected.get(intersectedColumn);
+    }
+
+    /** Whether some row may stand for several. */
+    boolean isWeighted() {
+        return weights != null;
     }
 
     /** How many rows a range stands for. */
     long weight(long range) {
-        return weightsBefore == null ? length(range) : weightsBefore[to(range)] - weightsBefore[from(range)];
+        return weights == null ? length(range) : weights.between(from(range), to(range));
     }
 
-    /** A column's word at the start of each range. */
-    void gather(int indexColumn, long[] ranges, int count, long[] words) {
-        if (indexColumn < indexColumns.length) {
-            long[] held = indexColumns[indexColumn];
-            for (int i = 0; i < count; i++) {
-                words[i] = held[from(ranges[i])];
+    /** The array that holds a column's wide values, or null if its words are its values. */
+    byte[] heapOf(RecordLayout.Column column) {
+        return switch (column.storage()) {
+            case WORDS -> null;
+            case IN_RECORD -> records;
+            case IN_HEAP -> heap;
+        };
+    }
+
+    /** Where a wide value begins in {@link #heapOf its array}. */
+    int offsetOf(RecordLayout.Column column, int position) {
+        return column.storage() == RecordLayout.Storage.IN_HEAP
+                ? (int) column.bytes().get(records, position)
+                : position * layout.recordBytes() + column.bytes().offset();
+    }
+
+    /** Equal for rows that have {@link #isSame the same} value. */
+    long digest(int number, int position) {
+        RecordLayout.Column column = layout.column(number);
+        long word = column.words().get(records, position);
+        byte[] bytes = heapOf(column);
+        return bytes == null ? word : WordColumn.digest(bytes, offsetOf(column, position), (int) word);
+    }
+
+    boolean isSame(int number, int position, int other) {
+        RecordLayout.Column column = layout.column(number);
+        long word = column.words().get(records, position);
+        if (word != column.words().get(records, other)
+                || column.nulls().get(records, position) != column.nulls().get(records, other)) {
+            return false;
+        }
+        byte[] bytes = heapOf(column);
+        int own = offsetOf(column, position);
+        int theirs = offsetOf(column, other);
+        return bytes == null || Arrays.equals(bytes, own, own + (int) word, bytes, theirs, theirs + (int) word);
+    }
+
+    /** Returns how many first keys differ, if they are looked up. */
+    private int sort(RadixPartitions partitions, int first, int last, RowOrder order, Runnable stopIfCancelled) {
+        var sorter =
+                new PartitionSorter(partitions, firstKeys, new RecordSorter(records, layout, order, stopIfCancelled));
+        int distinct = 0;
+        for (int partition = first; partition < last; partition++) {
+            stopIfCancelled.run();
+            sorter.sort(partition);
+            if (order.isLookedUp()) {
+                RecordField keys = layout.column(order.hashed()).words();
+                distinct += KeyDirectory.markRuns(
+                        records, keys, partitions.starts[partition], partitions.starts[partition + 1]);
             }
-            return;
         }
-        long[] column = input.words(schema.indexColumns().get(indexColumn).column());
-        for (int i = 0; i < count; i++) {
-            words[i] = column[rows[from(ranges[i])]];
-        }
-        schema.indexColumns().get(indexColumn).encode(words, count);
+        return distinct;
+    }
+
+    private char[] fingerprints(RecordField keys, ParallelLoop cores) {
+        char[] made = new char[size + FingerprintFilter.STRIDE];
+        cores.stretches(size, size, (from, to) -> {
+            for (int at = from; at < to; at++) {
+                made[at] = FingerprintFilter.fingerprint(keys.get(records, at));
+            }
+        });
+        return made;
     }
 }

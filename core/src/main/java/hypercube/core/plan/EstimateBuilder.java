@@ -116,7 +116,9 @@ public final class EstimateBuilder {
         }
         List<String> notes = new ArrayList<>(filterNotes());
         notes.addAll(plan.notes());
-        if (plan.outOfCoreSlices() > 0) {
+        if (plan.isRegionByRegion()) {
+            notes.add("A cell is too large for memory, so its cores join one region at a time together.");
+        } else if (plan.outOfCoreSlices() > 0) {
             notes.add("A cell is too large for memory, and is joined piece by piece.");
         }
         long reserve = announced - Arrays.stream(cellRows).sum();

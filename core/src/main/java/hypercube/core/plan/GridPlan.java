@@ -11,7 +11,7 @@ import java.util.Map;
  * @param shares by the names of the grid's dimensions
  * @param workNanos a rough forecast of the cells' work, for deciding how finely to slice it
  * @param tuples a rough forecast of the output, were columns independent
- * @param cellBytes the memory that the busiest cell takes, unpacked and indexed
+ * @param cellBytes the memory that the busiest cell takes, with all its indexes
  * @param tileBytes a forecast of what the mappers write, before packing
  * @param copies how many cells fetch the average byte of that
  * @param piecewise whether a cell is joined one refined part at a time, for lack of memory
@@ -30,4 +30,10 @@ public record GridPlan(
         double copies,
         boolean piecewise,
         int outOfCoreSlices,
-        List<String> notes) {}
+        List<String> notes) {
+
+    /** Whether memory holds the indexes of only one region at a time, which all cores then join together. */
+    public boolean isRegionByRegion() {
+        return outOfCoreSlices > 1 && !order.partitioner().outOfCore();
+    }
+}

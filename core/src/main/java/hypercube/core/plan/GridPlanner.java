@@ -1,13 +1,11 @@
 package hypercube.core.plan;
 
 import hypercube.core.join.JoinOrder;
-import hypercube.core.join.TrieIndex;
 import hypercube.core.query.JoinQuery;
 import hypercube.core.stats.AtomStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,16 +21,11 @@ import java.util.stream.Stream;
 public final class GridPlanner {
     private static final double SHIP_NANOS = 200;
     private static final double LOCAL_SHIP_NANOS = 100;
-    /** What a region spends on a row beyond what the join order's cost foresees, which ignores bands. */
-    private static final double VISIT_NANOS = 15;
 
     private static final double REQUEST_NANOS = 100_000;
     private static final double CELL_NANOS = 5e6;
     /** A cell with more of the rows than this could not be fetched again within the retry budget. */
     private static final double MOST_IN_ONE_CELL = 0.45;
-
-    /** A cell also keeps its packed blocks, and may be somewhat larger than planned. */
-    private static final double PACKED_AND_SPARE = 2;
 
     private static final double WORTH_SHARING_AFTER_LOSS_ROWS = 300_000;
 
@@ -43,7 +36,6 @@ public final class GridPlanner {
     private final GridSchemeEnumerator schemes;
     private final JoinOrderOptimizer orderOptimizer;
     private final SpillCostModel spillCosts;
-    private final Map<Long, Long> indexBytes = new HashMap<>();
 
     public GridPlanner(
             JoinQuery query, List<AtomStatistics> profiles, OptimizerFeatures features, ClusterCapacity capacity) {
@@ -89,11 +81,11 @@ public final class GridPlanner {
         return new GridPlan(
                 query,
                 new Grid(best, piecewise ? strategy.refinement() : forRecovery(shares)),
-                strategy == null || strategy.slices() == 1 ? order : order.whileSifting(),
+                strategy != null && strategy.sifts() ? order.whileSifting() : order,
                 namedShares(best),
                 workNanos(shares),
                 orderOptimizer.tuples(),
-                (long) cellBytes(shares),
+                (long) spillCosts.cellBytes(shares),
                 (long) shares.tileBytes(),
                 shares.bytes() / Math.max(1, shares.tileBytes()),
                 piecewise,
@@ -201,7 +193,7 @@ public final class GridPlanner {
         double requests =
                 capacity.machines() * Math.min(4.0, shares.scheme().atomGroups().size());
         double indexing = fits(shares)
-                ? JoinOrderCost.INDEX_NANOS * shares.indexed() + VISIT_NANOS * shares.visits()
+                ? JoinOrderCost.INDEX_NANOS * shares.indexed() + JoinOrderCost.VISIT_NANOS * shares.visits()
                 : spillCosts
                         .cheapest(shares, orderOptimizer.atoms(), forRecovery(shares))
                         .nanos();
@@ -215,16 +207,9 @@ public final class GridPlanner {
         double atOnce = capacity.workers().isEmpty()
                 ? 1
                 : Math.min(capacity.cores(), Math.ceil((double) shares.cells() / capacity.machines()));
-        return cellBytes(shares) * atOnce <= capacity.memoryBytes();
-    }
-
-    private double cellBytes(ShareAssignment shares) {
-        return shares.atomGroups()
-                .mapToDouble(atomGroup -> shares.load(atomGroup)
-                        * (PACKED_AND_SPARE * statistics.rowBytes(shares.atoms(atomGroup))
-                                + indexBytes.computeIfAbsent(
-                                        shares.atoms(atomGroup), atoms -> TrieIndex.rowBytes(query, atoms))))
-                .sum();
+        return spillCosts.cellBytes(shares) * atOnce <= capacity.memoryBytes()
+                && spillCosts.fitsArrays(
+                        shares, BucketRefinement.steps(shares, 1).findFirst().orElseThrow());
     }
 
     private int[] forRecovery(ShareAssignment shares) {

@@ -8,11 +8,12 @@ import java.util.List;
 /** A whole join order, followed from its first step to its last, and what it would cost in one region. */
 final class JoinOrderCost {
     static final double INDEX_NANOS = 40;
-    /** A row of the first atom needs no hash table and seldom any sorting. */
+    /** What a region spends on a row beyond what the join order's cost foresees, which ignores bands. */
+    static final double VISIT_NANOS = 15;
+    /** A row of the first atom is never looked up, and seldom needs any sorting. */
     private static final double SPARED_INDEX_NANOS = 15;
 
     private static final double WAITING_CORES = 32;
-    private static final double SELDOM = 0.25;
     private static final double MOST_TUPLES = 1e100;
 
     private final PartialJoinOrder partial;
@@ -25,7 +26,6 @@ final class JoinOrderCost {
     private double tuples = 1;
     private double combinations;
     private double intermediates;
-    private long seldomRead;
 
     /** @param searched the steps that decide which tuples there are. The rows that only the output needs come last. */
     JoinOrderCost(SelectivityEstimator selectivity, double[] shares, List<JoinOrder.Step> searched) {
@@ -52,10 +52,6 @@ final class JoinOrderCost {
 
     List<JoinOrder.Step> steps() {
         return steps;
-    }
-
-    long seldomRead() {
-        return seldomRead;
     }
 
     /** The cost without that of the indexes, which regions may share. */
@@ -85,8 +81,6 @@ final class JoinOrderCost {
     private void take(JoinOrder.Step step) {
         boolean binds = step instanceof JoinOrder.Intersect;
         if (step instanceof JoinOrder.Scan scan) {
-            double visited = tuples * Math.max(1, partial.taken(scan.atom()));
-            seldomRead |= visited < SELDOM * partial.rows(scan.atom()) ? 1L << scan.atom() : 0;
             binds = !steps.isEmpty() && !scan.binds().isEmpty();
         }
         StepRun run = partial.take(step);

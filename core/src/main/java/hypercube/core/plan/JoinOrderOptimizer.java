@@ -53,7 +53,7 @@ final class JoinOrderOptimizer {
         List<JoinOrder.Step> steps = new ArrayList<>(order.steps());
         var first = (JoinOrder.Scan) steps.get(0);
         if (first.binds().isEmpty()) {
-            return new JoinOrder(steps, SlicePartitioner.WITHOUT_KEY, order.seldomRead());
+            return new JoinOrder(steps, SlicePartitioner.WITHOUT_KEY);
         }
         List<Integer> binds = first.binds().stream()
                 .sorted(Comparator.comparingInt((Integer variable) -> distance(steps, variable))
@@ -66,7 +66,7 @@ final class JoinOrderOptimizer {
                 || selectivity.rows(first.atom()) >= WORTH_GROUPING_ROWS * selectivity.distinct(first.atom(), key);
         var partitioner = new SlicePartitioner(
                 grouped, heavy(steps, key, byVariable), selectivity.slots(first.atom(), key), false);
-        return new JoinOrder(steps, partitioner, order.seldomRead());
+        return new JoinOrder(steps, partitioner);
     }
 
     /** What the loops of all regions take together, if no band repeats a row. */
@@ -80,7 +80,7 @@ final class JoinOrderOptimizer {
 
     /** The atoms in the order in which a join without a grid would take them. */
     int[] atoms() {
-        return new JoinOrder(unshared.steps(), SlicePartitioner.WITHOUT_KEY, 0).atoms(selectivity.query);
+        return new JoinOrder(unshared.steps(), SlicePartitioner.WITHOUT_KEY).atoms(selectivity.query);
     }
 
     double tuples() {

@@ -1,23 +1,29 @@
 package hypercube.core.plan;
 
+import hypercube.core.join.IndexSchema;
 import hypercube.core.join.PartRange;
-import hypercube.core.join.TrieIndex;
+import hypercube.core.query.JoinQuery;
 import hypercube.core.shuffle.Slice;
+import hypercube.core.tile.WordColumnBuilder;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * What it costs to join cells that are too large for memory. The out-of-core join is cheap where a key has few rows in
- * a region. Where it has many, a cell is better refined into pieces first, although each row is then in several.
+ * The memory that cells take, and what it costs to join those that are too large. Where one region's indexes fit, all
+ * cores join one region after another. The out-of-core join is cheap where a key has few rows in a region. Otherwise a
+ * cell is better refined into pieces first, although each row is then in several.
  */
 final class SpillCostModel {
     /**
      * @param refinement by dimension
      * @param slices of each piece, one for each batch of the first atom, or fewer that each sift for many
+     * @param sifts whether each slice picks its own rows, and does not share a whole region's indexes with the others
      * @param nanos of all cells, without their loops
      */
-    record SpillStrategy(int[] refinement, int slices, double nanos) {}
+    record SpillStrategy(int[] refinement, int slices, boolean sifts, double nanos) {}
 
     private static final double STREAM_NANOS = 6;
     /** To set a row aside, unpack it and index it. */
@@ -40,20 +46,44 @@ final class SpillCostModel {
 
     private static final int MAX_PIECES = 4096;
 
+    /** A cell may have somewhat more rows than planned, and wider ones than were sampled. */
+    private static final double SPARE = 1.2;
+
+    /** Enough for the cores to finish a region at about the same time. */
+    private static final int SLICES_PER_CORE = 4;
+    /** To be given a slice, and to wait for the other cores at the end of a region. */
+    private static final double SLICE_NANOS = 500_000;
+
     private final SelectivityEstimator selectivity;
     private final ClusterCapacity capacity;
     private final double roomBytes;
+    /** By atom: for a row in a tile. */
+    private final double[] packedBytes;
+
+    /** The same in a batch of the out-of-core join. */
     private final double[] rowBytes;
 
     SpillCostModel(RelationStatistics statistics, SelectivityEstimator selectivity, ClusterCapacity capacity) {
         this.selectivity = selectivity;
         this.capacity = capacity;
         this.roomBytes = ROOM * capacity.memoryBytes() / capacity.cores();
-        this.rowBytes = IntStream.range(0, statistics.query().size())
-                .mapToDouble(atom -> statistics.rowBytes(1L << atom)
-                        + wideBytes(statistics, 1L << atom)
-                        + TrieIndex.rowBytes(statistics.query(), 1L << atom))
-                .toArray();
+        int atoms = statistics.query().size();
+        this.packedBytes = new double[atoms];
+        this.rowBytes = new double[atoms];
+        for (int atom = 0; atom < atoms; atom++) {
+            int keys = statistics.query().atom(atom).keys().size();
+            packedBytes[atom] = statistics.profile(atom).packedRowBytes();
+            rowBytes[atom] = Slice.pickedRowBytes(packedBytes[atom], keys);
+        }
+    }
+
+    /** What the busiest cell takes with its packed tiles, if no two atoms share an index. */
+    double cellBytes(ShareAssignment shares) {
+        return SPARE
+                * shares.atomGroups()
+                        .mapToDouble(group -> shares.load(group)
+                                * (packedBytes(shares.atoms(group)) + indexBytes(shares.atoms(group))))
+                        .sum();
     }
 
     /**
@@ -67,10 +97,53 @@ final class SpillCostModel {
                     double pieces = BucketRefinement.parts(shares.scheme(), refinement);
                     return pieces == 1 || pieces >= fewest;
                 })
-                .flatMap(refinement -> IntStream.iterate(1, finer -> finer <= Slice.FINEST_SIFTING, finer -> 2 * finer)
-                        .mapToObj(finer -> strategy(shares, refinement, atoms, finer)))
+                .flatMap(refinement -> Stream.concat(
+                        regionByRegion(shares, refinement).stream(),
+                        IntStream.iterate(1, finer -> finer <= Slice.FINEST_SIFTING, finer -> 2 * finer)
+                                .mapToObj(finer -> strategy(shares, refinement, atoms, finer))))
                 .min(Comparator.comparingDouble(SpillStrategy::nanos))
                 .orElseThrow();
+    }
+
+    /** Empty if a region's indexes do not fit. Its tiles may be on disk, and each index reads them twice. */
+    private Optional<SpillStrategy> regionByRegion(ShareAssignment shares, int[] refinement) {
+        double bytes = 0;
+        double nanos = 0;
+        for (int group : shares.atomGroups().toArray()) {
+            long atoms = shares.atoms(group);
+            double rows = shares.tileRows(group) / BucketRefinement.parts(shares.scheme(), group, refinement);
+            double streamNanos = STREAM_NANOS + WIDE_BYTE_NANOS * wideBytes(shares.statistics(), atoms);
+            bytes += SPARE * rows * indexBytes(atoms);
+            nanos += rows
+                    * (2 * streamNanos * Long.bitCount(atoms)
+                            + (JoinOrderCost.INDEX_NANOS + JoinOrderCost.VISIT_NANOS) * shares.atomsPerRow(group));
+        }
+        double regions = shares.points() * BucketRefinement.parts(shares.scheme(), refinement);
+        int slices = Math.min(PartRange.COUNT, SLICES_PER_CORE * capacity.cores());
+        return bytes <= capacity.memoryBytes() && fitsArrays(shares, refinement)
+                ? Optional.of(new SpillStrategy(refinement, slices, false, regions * (nanos + slices * SLICE_NANOS)))
+                : Optional.empty();
+    }
+
+    /** Whether the records of each index fit one array. */
+    boolean fitsArrays(ShareAssignment shares, int[] refinement) {
+        return shares.atomGroups()
+                .allMatch(group -> SPARE * shares.tileRows(group) * packedBytes(shares.atoms(group))
+                        <= WordColumnBuilder.MAX_HEAP_BYTES
+                                * BucketRefinement.parts(shares.scheme(), group, refinement));
+    }
+
+    private double packedBytes(long atoms) {
+        return IntStream.of(JoinQuery.members(atoms))
+                .mapToDouble(atom -> packedBytes[atom])
+                .max()
+                .orElseThrow();
+    }
+
+    private double indexBytes(long atoms) {
+        return IntStream.of(JoinQuery.members(atoms))
+                .mapToDouble(atom -> packedBytes[atom] + IndexSchema.OVERHEAD_BYTES)
+                .sum();
     }
 
     private static double wideBytes(RelationStatistics statistics, long atoms) {
@@ -110,7 +183,7 @@ final class SpillCostModel {
             region.keep(depth, taken / batches, present);
         }
         nanos += REVISIT_NANOS * region.rows[0] * turns / firstBatches;
-        return new SpillStrategy(refinement, (int) Math.min(PartRange.COUNT, slices), regions * nanos);
+        return new SpillStrategy(refinement, (int) Math.min(PartRange.COUNT, slices), slices > 1, regions * nanos);
     }
 
     private double batches(double rows, int[] atoms, int depth, double leftBytes) {

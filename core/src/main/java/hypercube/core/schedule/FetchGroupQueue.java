@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 
 /** The slices of a round that no attempt has taken yet, grouped by the tiles that they need. */
 final class FetchGroupQueue {
+    /** A piece gets a slice for every so many mean pieces that it holds. */
+    private static final int HEAVY_PIECE = 2;
+
     private final GridPlan plan;
     private final TileTotals totals;
     private final List<FetchGroup> all = new ArrayList<>();
@@ -31,23 +34,33 @@ final class FetchGroupQueue {
 
     private long owedRows;
 
-    FetchGroupQueue(GridPlan plan, TileTotals totals, int slicesPerCell) {
+    /** @param cores of one executor */
+    FetchGroupQueue(GridPlan plan, TileTotals totals, int slicesPerCell, int cores) {
         this.plan = plan;
         this.totals = totals;
         this.cellRows = new long[plan.grid().cells().size()];
+        List<Cell> cells = plan.grid().cells().stream()
+                .map(cell -> cell.productive(totals.rows().values()))
+                .toList();
+        List<List<Cell>> piecesByCell = cells.stream().map(this::piecesOf).toList();
+        double meanRows = piecesByCell.stream()
+                .flatMap(List::stream)
+                .mapToLong(this::rows)
+                .average()
+                .orElse(0);
         for (int index = 0; index < cellRows.length; index++) {
-            Cell cell = plan.grid().cells().get(index).productive(totals.rows().values());
-            List<Cell> pieces = plan.piecewise() ? refine(cell) : List.of(cell);
+            Cell cell = cells.get(index);
+            List<Cell> pieces = piecesByCell.get(index);
             if (cell.regions().isEmpty() || pieces.isEmpty()) {
                 continue;
             }
             FetchGroup group = add(index, cell);
             cellRows[index] = group.rows();
-            // Each slice of a cell that does not fit reads its tiles again, so there are no more than need be.
-            List<PartRange> slices =
-                    PartRange.ALL.divide(plan.outOfCoreSlices() > 0 ? plan.outOfCoreSlices() : slicesPerCell);
             for (Cell piece : pieces) {
-                slices.forEach(parts -> group.waiting.add(new Slice(piece, parts, pieces.size() > 1)));
+                int slices = plan.outOfCoreSlices() > 0 ? slicesForMemory(piece, meanRows, cores) : slicesPerCell;
+                PartRange.ALL
+                        .divide(slices)
+                        .forEach(parts -> group.waiting.add(new Slice(piece, parts, pieces.size() > 1)));
             }
             review(group);
         }
@@ -166,8 +179,7 @@ final class FetchGroupQueue {
     }
 
     private long rows(Stream<List<Slice>> shares) {
-        return shares.mapToLong(share -> totals.rows().sum(union(share).tiles()))
-                .sum();
+        return shares.mapToLong(share -> rows(union(share))).sum();
     }
 
     private Map<Cell, List<PartRange>> waitingPieces(FetchGroup group) {
@@ -195,6 +207,30 @@ final class FetchGroupQueue {
         } else {
             runs.add(next);
         }
+    }
+
+    /**
+     * Each slice that is joined out of core reads its tiles again, so there are no more than need be. But refinement
+     * leaves a heavy key's rows in one piece, and the other cores must not wait while one joins it.
+     */
+    private int slicesForMemory(Cell piece, double meanRows, int cores) {
+        return Math.max(plan.outOfCoreSlices(), (int) Math.min(cores, rows(piece) / (HEAVY_PIECE * meanRows)));
+    }
+
+    private long rows(Cell cell) {
+        return totals.rows().sum(cell.tiles());
+    }
+
+    /** What is in memory at one time. */
+    private List<Cell> piecesOf(Cell cell) {
+        List<Cell> pieces = plan.piecewise() ? refine(cell) : List.of(cell);
+        if (!plan.isRegionByRegion()) {
+            return pieces;
+        }
+        return pieces.stream()
+                .flatMap(piece -> piece.regions().stream())
+                .map(region -> new Cell(List.of(region)))
+                .toList();
     }
 
     private List<Cell> refine(Cell cell) {

@@ -87,7 +87,8 @@ public final class JoinStageScheduler {
         int slots = Math.max(options.slots(), ExposureLimit.fewestPartitions(executors));
         this.cluster = cluster;
         this.membership = new ClusterMembership(cluster, options.machines());
-        this.groups = new FetchGroupQueue(plan, totals, options.slicesPerCell());
+        this.groups = new FetchGroupQueue(
+                plan, totals, options.slicesPerCell(), options.slots() / Math.max(1, options.machines()));
         this.partitions = new OutputPartitionTracker(Math.max(1, Math.min(slots, groups.slices())), cluster);
         this.accounting = cluster.outlivesAnExecutor()
                 ? new ShuffleAccounting(

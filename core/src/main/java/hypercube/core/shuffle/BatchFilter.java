@@ -6,7 +6,7 @@ import hypercube.core.join.SlicePartitioner;
 import hypercube.core.query.Atom;
 import hypercube.core.query.JoinQuery;
 import hypercube.core.stats.KeyFilter;
-import hypercube.core.tile.RowGatherer;
+import hypercube.core.tile.BlockCursor;
 import hypercube.core.tile.RowSets;
 import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.WordHash;
@@ -67,62 +67,62 @@ record BatchFilter(
 
     /** About what fraction of the blocks' rows pass. */
     double passing(List<TileBlock> blocks, TileSchema schema, int atom) {
-        var gatherer = new RowGatherer(schema.columns());
+        var cursor = new BlockCursor(schema.columns());
         double rows = 0;
         double passed = 0;
         for (int block : RowSets.evenlySpaced(FEWEST_PROBED + blocks.size() / 16, blocks.size())) {
-            gatherer.open(blocks.get(block), atom);
-            apply(gatherer, atom);
+            cursor.open(blocks.get(block), atom);
+            apply(cursor, atom);
             rows += blocks.get(block).header().rows();
-            passed += gatherer.picked();
+            passed += cursor.picked();
         }
         return (passed + 1) / (rows + 1);
     }
 
-    void apply(RowGatherer gatherer, int atom) {
+    void apply(BlockCursor cursor, int atom) {
         if (atom == first().atom() && order.partitioner().outOfCore()) {
-            keepParts(gatherer, query.atom(atom));
+            keepParts(cursor, query.atom(atom));
         }
         if (atom == first().atom() && to - from < batches) {
-            keepBatches(gatherer, query.atom(atom));
+            keepBatches(cursor, query.atom(atom));
         }
         for (Atom.Key key : query.atom(atom).keys()) {
             KeyFilter filter = keys.get(key.variable());
             if (filter != null) {
-                long[] words = gatherer.words(key.column());
-                filter.judge(words, gatherer.picked());
-                gatherer.keepZeros(words);
+                long[] words = cursor.words(key.column());
+                filter.judge(words, cursor.picked());
+                cursor.keepZeros(words);
             }
         }
     }
 
     /** Rows go by their first key, so that the next atom is thinned as much; or by all their words. */
-    private void keepParts(RowGatherer gatherer, Atom atom) {
+    private void keepParts(BlockCursor cursor, Atom atom) {
         SlicePartitioner partitioner = order.partitioner();
         boolean keyed = !first().binds().isEmpty();
-        long[] digests = keyed && partitioner.heavy().isEmpty() ? null : digests(gatherer, atom);
-        long[] words = keyed ? gatherer.words(atom.column(first().binds().get(0))) : digests;
-        for (int i = 0; i < gatherer.picked(); i++) {
+        long[] digests = keyed && partitioner.heavy().isEmpty() ? null : digests(cursor, atom);
+        long[] words = keyed ? cursor.words(atom.column(first().binds().get(0))) : digests;
+        for (int i = 0; i < cursor.picked(); i++) {
             boolean byKey = digests == null || keyed && !partitioner.isHeavy(words[i]);
             words[i] = parts.excludes(WordHash.index(byKey ? words[i] : digests[i]));
         }
-        gatherer.keepZeros(words);
+        cursor.keepZeros(words);
     }
 
     /** Buckets, parts and indexes have each taken bits of one scrambling, so batches go by both. */
-    private void keepBatches(RowGatherer gatherer, Atom atom) {
-        long[] words = gatherer.words(atom.column(first().binds().get(0)));
-        for (int i = 0; i < gatherer.picked(); i++) {
+    private void keepBatches(BlockCursor cursor, Atom atom) {
+        long[] words = cursor.words(atom.column(first().binds().get(0)));
+        for (int i = 0; i < cursor.picked(); i++) {
             int batch = WordHash.range(WordHash.route(WordHash.index(words[i])), batches);
             words[i] = (batch - from | to - 1 - batch) >>> 31;
         }
-        gatherer.keepZeros(words);
+        cursor.keepZeros(words);
     }
 
-    private static long[] digests(RowGatherer gatherer, Atom atom) {
-        long[] digests = new long[gatherer.picked()];
+    private static long[] digests(BlockCursor cursor, Atom atom) {
+        long[] digests = new long[cursor.picked()];
         for (int column : atom.columns()) {
-            long[] words = gatherer.words(column);
+            long[] words = cursor.words(column);
             for (int i = 0; i < digests.length; i++) {
                 digests[i] = WordHash.index(digests[i]) + words[i];
             }

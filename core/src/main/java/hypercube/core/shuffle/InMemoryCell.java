@@ -10,14 +10,14 @@ import hypercube.core.stats.InputScanner;
 import hypercube.core.stats.KeyFilter;
 import hypercube.core.stats.StatisticsCollector;
 import hypercube.core.stats.StatisticsRequest;
-import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.InputChunk;
+import hypercube.core.tile.RowExtents;
 import hypercube.core.tile.RowSets;
 import hypercube.core.tile.TileBlock;
-import hypercube.core.tile.TileBlockHeader;
-import hypercube.core.tile.TileBlockReader;
 import hypercube.core.tile.TileBlockWriter;
+import hypercube.core.tile.TileRows;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -27,6 +27,8 @@ import java.util.stream.IntStream;
  * is chosen on the spot.
  */
 public final class InMemoryCell {
+    private static final int BLOCK_ROWS = 4096;
+
     private final JoinQuery query;
     private final List<List<InputChunk>> chunks;
 
@@ -46,31 +48,27 @@ public final class InMemoryCell {
         var join = new LocalJoin(statistics.query(), order, host, batchRows);
         join.start(
                 IntStream.range(0, query.size())
-                        .mapToObj(atom -> new UnpackedTiles(rowsOf(atom), atom))
+                        .mapToObj(atom -> join.unsharedInput(atom, rowsOf(atom)))
                         .toList(),
                 PartRange.ALL);
         return Optional.of(join);
     }
 
-    private ColumnarRows rowsOf(int atom) {
-        List<InputChunk> own = chunks.get(atom);
-        if (own.size() == 1
-                && RowSets.count(own.get(0).live(atom)) == own.get(0).rows().size()) {
-            return own.get(0).rows();
-        }
+    private TileRows rowsOf(int atom) {
         int[] columns =
                 query.atom(atom).columns().stream().mapToInt(Integer::intValue).toArray();
         var writer = new TileBlockWriter();
         List<TileBlock> blocks = new ArrayList<>();
-        for (InputChunk chunk : own) {
+        for (InputChunk chunk : chunks.get(atom)) {
             int[] live = RowSets.rows(chunk.live(atom));
-            long[] noMasks = new long[live.length];
-            for (int from = 0; from < live.length; from += TileBlockHeader.MAX_ROWS) {
-                int to = Math.min(live.length, from + TileBlockHeader.MAX_ROWS);
-                blocks.add(TileBlock.of(writer.write(0, chunk.rows(), columns, live, noMasks, from, to), 0));
+            long[] masks = new long[live.length];
+            Arrays.fill(masks, 1L << atom);
+            for (int from = 0; from < live.length; from += BLOCK_ROWS) {
+                int to = Math.min(live.length, from + BLOCK_ROWS);
+                blocks.add(TileBlock.of(writer.write(0, chunk.rows(), columns, live, masks, from, to), 0));
             }
         }
-        return TileBlockReader.read(blocks, columns, 0);
+        return new TileRows(() -> blocks, columns, 1L << atom, RowExtents.of(blocks, columns));
     }
 
     private final class Scanner implements InputScanner {

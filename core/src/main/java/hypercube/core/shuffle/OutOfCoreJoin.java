@@ -6,9 +6,9 @@ import hypercube.core.query.Atom;
 import hypercube.core.query.JoinQuery;
 import hypercube.core.route.GridRegion;
 import hypercube.core.stats.KeyFilter;
-import hypercube.core.tile.ParallelLoop;
-import hypercube.core.tile.RowGatherer;
+import hypercube.core.tile.BlockCursor;
 import hypercube.core.tile.TileBlock;
+import hypercube.core.tile.TileRows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -29,11 +29,14 @@ final class OutOfCoreJoin implements AutoCloseable {
 
     private static final int MOST_BATCHES_IN_LESS = 32;
 
-    /** A batch's strings are in arrays that grow by doubling, and each needs the heap to have that much in one piece. */
+    /** A batch's strings are in one array, which needs the heap to have that much in one piece. */
     private static final int MOST_STRING_BYTES = 256 << 20;
+    /** So are its records, which are less than half of this. */
+    private static final long MOST_BATCH_BYTES = 2L << 30;
     /** With fewer batches than this, the first atom's rows are just taken as they come. */
     private static final double WORTH_A_TREE = 1.5;
 
+    private final TileBuffer buffer;
     private final LocalJoin join;
     private final long roomBytes;
     /** The room that a leaf is cut to fit. */
@@ -48,6 +51,7 @@ final class OutOfCoreJoin implements AutoCloseable {
     private int batches;
 
     OutOfCoreJoin(TileBuffer buffer, GridRegion region, PartRange parts, LocalJoin join, long roomBytes) {
+        this.buffer = buffer;
         this.join = join;
         this.roomBytes = roomBytes;
         for (int atom : join.order().atoms(join.query())) {
@@ -67,7 +71,7 @@ final class OutOfCoreJoin implements AutoCloseable {
     }
 
     /** The inputs of the next join, by atom; or null. The last ones must be out of use. */
-    List<UnpackedTiles> next() {
+    List<LocalJoin.AtomInput> next() {
         while (depth >= 0 || nextLeaf()) {
             if (!loops.get(depth).nextBatch()) {
                 depth--;
@@ -75,7 +79,7 @@ final class OutOfCoreJoin implements AutoCloseable {
                 BatchLoop outer = loops.get(depth);
                 loops.get(++depth).open(outer.filterWithin());
             } else {
-                var inputs = new UnpackedTiles[loops.size()];
+                var inputs = new LocalJoin.AtomInput[loops.size()];
                 loops.forEach(loop -> inputs[loop.atom] = loop.batch);
                 return List.of(inputs);
             }
@@ -94,10 +98,10 @@ final class OutOfCoreJoin implements AutoCloseable {
     private double firstBytes(List<TileBlock> blocks, BatchFilter slice) {
         BatchLoop first = loops.get(0);
         if (slice.first().binds().isEmpty()
-                || first.schema.unpackedBytes(blocks) < Slice.shareOfRoom(loops.size()) * roomBytes) {
+                || buffer.pickedBytes(first.atom, blocks) < Slice.shareOfRoom(loops.size()) * roomBytes) {
             return 0;
         }
-        return first.schema.pickedBytes(blocks) * slice.passing(blocks, first.schema, first.atom);
+        return buffer.pickedBytes(first.atom, blocks) * slice.passing(blocks, first.schema, first.atom);
     }
 
     private boolean nextLeaf() {
@@ -125,7 +129,7 @@ final class OutOfCoreJoin implements AutoCloseable {
     private long allowance() {
         long room = batches < MOST_BATCHES_IN_LESS ? roomBytes : Math.max(roomBytes, LEAST_BYTES);
         long left = room - loops.stream().mapToLong(loop -> loop.bytes).sum();
-        return (long) (left * Slice.shareOfRoom(loops.size() - depth));
+        return Math.min(MOST_BATCH_BYTES, (long) (left * Slice.shareOfRoom(loops.size() - depth)));
     }
 
     private final class BatchLoop {
@@ -133,7 +137,8 @@ final class OutOfCoreJoin implements AutoCloseable {
         private final TileSchema schema;
         private BatchFilter filter;
         private int position;
-        private UnpackedTiles batch;
+        private TileRows rows;
+        private LocalJoin.AtomInput batch;
         private long bytes;
 
         BatchLoop(int atom, TileSchema schema) {
@@ -147,37 +152,45 @@ final class OutOfCoreJoin implements AutoCloseable {
         }
 
         boolean nextBatch() {
+            rows = null;
             batch = null;
             bytes = 0;
             long allowance = allowance();
             List<TileBlock> blocks = leaf.blocks(atom);
-            var gatherer = new RowGatherer(schema.columns());
-            while (position < blocks.size()
-                    && (gatherer.size() == 0 || bytes < allowance && takesNext(gatherer, blocks))) {
+            var picked = new BlockRepacker(schema, atom, block -> TileBlock.of(block, 0));
+            while (position < blocks.size() && (picked.rows() == 0 || bytes < allowance && takesNext(picked, blocks))) {
                 join.yieldToOthers();
-                gatherer.open(blocks.get(position++), atom);
-                filter.apply(gatherer, atom);
-                gatherer.take();
-                bytes = schema.pickedBytes(gatherer);
+                picked.add(blocks.get(position++), cursor -> filter.apply(cursor, atom));
+                bytes = buffer.pickedBytes(atom, picked.rows(), picked.heapBytes());
             }
-            if (gatherer.size() > 0) {
-                batch = new UnpackedTiles(gatherer.rows(), atom);
+            if (picked.rows() > 0) {
+                List<TileBlock> packed = picked.finish();
+                rows = new TileRows(() -> packed, schema.columns(), 1L << atom, buffer.extents(atom));
+                batch = join.unsharedInput(atom, rows);
                 batches++;
             }
             return batch != null;
         }
 
-        private boolean takesNext(RowGatherer gatherer, List<TileBlock> blocks) {
-            return gatherer.heapBytes() + blocks.get(position).header().heapBytes() <= MOST_STRING_BYTES;
+        private boolean takesNext(BlockRepacker picked, List<TileBlock> blocks) {
+            return picked.heapBytes() + blocks.get(position).header().heapBytes() <= MOST_STRING_BYTES;
+        }
+
+        private KeyFilter keysOf(int column) {
+            KeyFilter keys = KeyFilter.empty(rows.size(), Long.MAX_VALUE);
+            BlockCursor cursor = rows.newCursor();
+            for (TileBlock block : rows.blocks()) {
+                cursor.open(block, atom);
+                keys.addAll(cursor.words(column), cursor.picked());
+            }
+            return keys;
         }
 
         BatchFilter filterWithin() {
             long inner = JoinQuery.setOf(loops.stream().skip(depth).mapToInt(loop -> loop.atom));
             BatchFilter within = filter;
             for (Atom.Key key : filter.keysShared(atom, inner)) {
-                within = within.with(
-                        key.variable(),
-                        KeyFilter.of(batch.rows(ParallelLoop.UNCANCELLABLE).words(key.column())));
+                within = within.with(key.variable(), keysOf(key.column()));
             }
             return within;
         }

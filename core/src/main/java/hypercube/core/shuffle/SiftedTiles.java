@@ -3,7 +3,6 @@ package hypercube.core.shuffle;
 import hypercube.core.join.LocalJoin;
 import hypercube.core.query.Atom;
 import hypercube.core.stats.KeyFilter;
-import hypercube.core.tile.RowGatherer;
 import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.TileBlockHeader;
 import java.io.UncheckedIOException;
@@ -24,7 +23,6 @@ final class SiftedTiles implements AutoCloseable {
     /** An atom that overflows its share of a leaf's room takes a second turn, and so do all after it. */
     private static final double LEAF_FILL = 0.4;
 
-    private static final int BLOCK_BYTES = 256 << 10;
     /** A ring needs three filters at a time: where it began, and those before and after an atom. */
     private static final int FILTERS_IN_ROOM = 4;
 
@@ -89,7 +87,7 @@ final class SiftedTiles implements AutoCloseable {
             later &= ~(1L << atom);
             double passing = filter.passing(blocks(atom), buffer.schema(atom), atom);
             if (passing <= Slice.WORTH_SIFTING || atom == atoms[0]) {
-                bytes += passing * buffer.schema(atom).pickedBytes(blocks(atom));
+                bytes += passing * buffer.pickedBytes(atom, blocks(atom));
             }
             try {
                 if (passing <= Slice.WORTH_SIFTING && blocks(atom).size() > 1) {
@@ -113,33 +111,21 @@ final class SiftedTiles implements AutoCloseable {
 
     /** Returns the filter for the later atoms. */
     private BatchFilter rewrite(int atom, BatchFilter filter, long later, double passing, long filterBytes) {
-        TileSchema schema = buffer.schema(atom);
         double rows = passing
                 * blocks(atom).stream()
                         .mapToLong(block -> block.header().rows())
                         .sum();
         Map<Atom.Key, KeyFilter> onward = new HashMap<>();
         filter.keysShared(atom, later).forEach(key -> onward.put(key, KeyFilter.empty(rows, filterBytes)));
-        List<TileBlock> written = new ArrayList<>();
-        var gatherer = new RowGatherer(schema.columns());
+        var repacker = new BlockRepacker(buffer.schema(atom), atom, this::write);
         for (TileBlock block : blocks(atom)) {
             join.yieldToOthers();
-            if (schema.pickedBytes(gatherer) >= BLOCK_BYTES
-                    || gatherer.size() + block.header().rows() > TileBlockHeader.MAX_ROWS) {
-                written.add(write(schema.pack(gatherer.rows(), atom)));
-                gatherer = new RowGatherer(schema.columns());
-            }
-            gatherer.open(block, atom);
-            filter.apply(gatherer, atom);
-            for (var entry : onward.entrySet()) {
-                entry.getValue().addAll(gatherer.words(entry.getKey().column()), gatherer.picked());
-            }
-            gatherer.take();
+            repacker.add(block, cursor -> {
+                filter.apply(cursor, atom);
+                onward.forEach((key, keys) -> keys.addAll(cursor.words(key.column()), cursor.picked()));
+            });
         }
-        if (gatherer.size() > 0) {
-            written.add(write(schema.pack(gatherer.rows(), atom)));
-        }
-        blocks.set(atom, written);
+        blocks.set(atom, repacker.finish());
         BatchFilter within = filter;
         for (var entry : onward.entrySet()) {
             within = within.with(entry.getKey().variable(), entry.getValue());

@@ -1,11 +1,12 @@
 package hypercube.core.shuffle;
 
-import hypercube.core.join.LocalJoin;
 import hypercube.core.route.GridRegion;
 import hypercube.core.tile.CorruptBlockException;
+import hypercube.core.tile.RecordLayout;
+import hypercube.core.tile.RowExtents;
 import hypercube.core.tile.TileBlock;
 import hypercube.core.tile.TileBlockHeader;
-import hypercube.core.tile.WordColumnBuilder;
+import hypercube.core.tile.TileRows;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,12 +15,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The tiles that an executor has fetched for a cell. Its cores share them, and their indexes if memory allows. */
 public final class TileBuffer implements AutoCloseable {
-    /** Packed blocks stay in memory only if there is also room to unpack them, which matters more. */
+    /** Packed blocks stay in memory only if there is also room to index them, which matters more. */
     private static final int UNPACKING_FACTOR = 2;
 
     /** What it takes to know of a block, wherever its bytes are. */
@@ -29,20 +31,20 @@ public final class TileBuffer implements AutoCloseable {
     private static final int SMALL_ROWS = 1024;
     private static final int BLOCKS_JOINED = 24;
 
-    private static final long WAIT_MILLIS = 50;
-    private static final int MAX_WAITS = 4000;
-
     private final FetchManifest manifest;
     private final List<TileSchema> schema;
     private final MemoryBudget memory;
     private final Supplier<Path> scratchFile;
     private final Map<Integer, List<TileBlock>> tiles = new HashMap<>();
+    /** By the atoms of a routing group, the extents of all its rows that have come. */
+    private final Map<Long, RowExtents> extents = new ConcurrentHashMap<>();
+    /** By the first tile and the number of tiles. These, and the sizes below, are asked for only after the last block. */
+    private final Map<List<Integer>, TileRows> inputs = new HashMap<>();
+
+    private final Map<Integer, Integer> pickedRowBytes = new ConcurrentHashMap<>();
+    private final IndexCache indexes;
     private SpillFile spillFile;
-    private Map<List<Integer>, UnpackedTiles> shared;
-    private long sharedBytes;
     private long packedBytes;
-    private long stringBytes;
-    private int waits;
 
     public TileBuffer(
             FetchManifest manifest, List<TileSchema> schema, MemoryBudget memory, Supplier<Path> scratchFile) {
@@ -50,6 +52,7 @@ public final class TileBuffer implements AutoCloseable {
         this.schema = schema;
         this.memory = memory;
         this.scratchFile = scratchFile;
+        this.indexes = new IndexCache(memory);
         boolean fits = memory.tryReserve(UNPACKING_FACTOR * manifest.bytes());
         if (fits) {
             memory.release((UNPACKING_FACTOR - 1) * manifest.bytes());
@@ -72,23 +75,26 @@ public final class TileBuffer implements AutoCloseable {
         }
         long start = spillFile == null ? 0 : spillFile.append(bytes);
         List<TileBlock> blocks = new ArrayList<>();
+        Map<Integer, List<TileBlock>> byReader = new HashMap<>();
         int next = 0;
         for (TileBlockHeader header : headers) {
-            if (Arrays.binarySearch(manifest.tiles(), header.tile()) < 0) {
+            int place = Arrays.binarySearch(manifest.tiles(), header.tile());
+            if (place < 0) {
                 throw new CorruptBlockException("A block of tile %d came unasked".formatted(header.tile()));
             }
             int at = next;
-            blocks.add(
-                    spillFile == null
-                            ? new TileBlock(header, () -> ByteBuffer.wrap(bytes).position(at))
-                            : spillFile.block(header, start + at));
+            var block = new TileBlock(header, () -> ByteBuffer.wrap(bytes).position(at));
+            byReader.computeIfAbsent(manifest.readers()[place], reader -> new ArrayList<>())
+                    .add(block);
+            blocks.add(spillFile == null ? block : spillFile.block(header, start + at));
             next += header.length();
         }
+        byReader.forEach((atom, some) -> extents.merge(
+                schema(atom).atoms(), RowExtents.of(some, schema(atom).columns()), RowExtents::union));
         return blocks;
     }
 
     public synchronized void add(List<TileBlock> blocks) {
-        stringBytes += stringBytes(blocks);
         blocks.forEach(block -> tiles.computeIfAbsent(block.header().tile(), tile -> new ArrayList<>())
                 .add(block));
     }
@@ -135,11 +141,9 @@ public final class TileBuffer implements AutoCloseable {
         return spillFile != null && spillFile.isDamaged();
     }
 
-    /** Gives back the memory of the unpacked tiles, and keeps the packed ones. */
+    /** Gives back the memory of the indexes, and keeps the packed tiles. */
     public synchronized void rest() {
-        memory.release(sharedBytes);
-        sharedBytes = 0;
-        shared = null;
+        indexes.clear();
     }
 
     /** Gives back all its memory, so that no other cell waits for it. If the disk fails, the packed tiles stay. */
@@ -193,67 +197,43 @@ public final class TileBuffer implements AutoCloseable {
                 .toList();
     }
 
-    /** Whether each input of these regions can be unpacked whole, for which its strings must fit one array. */
-    synchronized boolean fitsArrays(List<GridRegion> regions) {
-        return stringBytes <= WordColumnBuilder.MAX_HEAP_BYTES
-                || regions.stream()
-                        .flatMap(region -> IntStream.range(0, schema.size()).mapToObj(atom -> blocks(region, atom)))
-                        .allMatch(input -> stringBytes(input) <= WordColumnBuilder.MAX_HEAP_BYTES);
+    IndexCache indexes() {
+        return indexes;
     }
 
-    /** The memory that these regions take unpacked, counting each tile once. */
-    long unpackedBytes(List<GridRegion> regions) {
-        Map<Integer, Long> byTile = new HashMap<>();
-        for (GridRegion region : regions) {
-            for (int atom = 0; atom < schema.size(); atom++) {
-                int reader = atom;
-                byTile.computeIfAbsent(
-                        region.firstTile()[atom], tile -> schema(reader).unpackedBytes(blocks(region, reader)));
-            }
-        }
-        return byTile.values().stream().mapToLong(bytes -> bytes).sum();
+    RowExtents extents(int atom) {
+        return extents.getOrDefault(schema(atom).atoms(), RowExtents.EMPTY);
     }
 
-    /**
-     * Where all threads keep what they unpack, if there is memory for these regions; otherwise null. It is worth
-     * waiting a while for other cells to finish, since without it every slice unpacks the cell for itself.
-     */
-    Map<List<Integer>, UnpackedTiles> shared(List<GridRegion> regions, LocalJoin join) throws InterruptedException {
-        long bytes = bytesToShare(regions);
-        while (awaitRoomToShare(bytes)) {
-            join.yieldToOthers();
-        }
-        synchronized (this) {
-            return shared;
-        }
+    /** The same object for all atoms and regions that read these tiles. */
+    synchronized TileRows rows(GridRegion region, int atom) {
+        return inputs.computeIfAbsent(
+                List.of(region.firstTile()[atom], region.tileCount()[atom]),
+                missing -> new TileRows(
+                        () -> blocks(region, atom),
+                        schema(atom).columns(),
+                        schema(atom).atoms(),
+                        extents(atom)));
     }
 
-    private synchronized long bytesToShare(List<GridRegion> regions) {
-        return shared == null ? unpackedBytes(regions) : sharedBytes;
+    /** The memory that rows take once they are picked for an atom, packed again, and indexed. */
+    long pickedBytes(int atom, long rows, long heapBytes) {
+        return rows * pickedRowBytes.computeIfAbsent(atom, this::pickedRowBytes) + 2 * heapBytes;
     }
 
-    /** Returns whether it has waited, and should be asked again. */
-    private synchronized boolean awaitRoomToShare(long bytes) throws InterruptedException {
-        if (shared == null && memory.tryReserve(bytes)) {
-            sharedBytes = bytes;
-            shared = new HashMap<>();
-        }
-        if (shared != null
-                || bytes + Math.max(packedBytes, manifest.bytes()) > memory.limit()
-                || waits++ >= MAX_WAITS) {
-            return false;
-        }
-        wait(WAIT_MILLIS);
-        return true;
+    /** The same for all the rows of some blocks. */
+    long pickedBytes(int atom, List<TileBlock> blocks) {
+        return blocks.stream()
+                .mapToLong(block ->
+                        pickedBytes(atom, block.header().rows(), block.header().heapBytes()))
+                .sum();
     }
 
-    /** A region's inputs, taken from {@code unpacked} or added to it. */
-    synchronized List<UnpackedTiles> inputs(GridRegion region, Map<List<Integer>, UnpackedTiles> unpacked) {
-        return IntStream.range(0, schema.size())
-                .mapToObj(atom -> unpacked.computeIfAbsent(
-                        List.of(region.firstTile()[atom], region.tileCount()[atom]),
-                        missing -> new UnpackedTiles(blocks(region, atom), schema(atom))))
-                .toList();
+    private int pickedRowBytes(int atom) {
+        List<Integer> columns = IntStream.of(schema(atom).columns()).boxed().toList();
+        return (int) Slice.pickedRowBytes(
+                new RecordLayout(columns, extents(atom), 0).recordBytes(),
+                schema(atom).keys());
     }
 
     private void releasePacked() {
@@ -265,10 +245,6 @@ public final class TileBuffer implements AutoCloseable {
         byte[] bytes = new byte[block.header().length()];
         block.bytes().get().get(bytes);
         return spillFile.block(block.header(), spillFile.append(bytes));
-    }
-
-    private static long stringBytes(List<TileBlock> blocks) {
-        return blocks.stream().mapToLong(block -> block.header().heapBytes()).sum();
     }
 
     private static boolean isSmall(TileBlock block) {

@@ -3,12 +3,16 @@ package hypercube.core.stats;
 import hypercube.core.query.ImpliedBounds;
 import hypercube.core.query.JoinQuery;
 import hypercube.core.query.Measure;
+import hypercube.core.tile.ColumnExtent;
 import hypercube.core.tile.InputChunk;
+import hypercube.core.tile.RecordLayout;
+import hypercube.core.tile.RowExtents;
 import hypercube.core.tile.RowSets;
 import hypercube.core.tile.WordColumn;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +25,7 @@ import java.util.stream.Stream;
 public final class AtomSketch implements Serializable {
     private static final long serialVersionUID = 1;
     private static final int SPOTTING_ROWS = 256;
+    private static final int MEASURED_ROWS = 256;
 
     /** Renders a key for people. */
     public interface KeyFormatter {
@@ -33,6 +38,7 @@ public final class AtomSketch implements Serializable {
     private final Map<Integer, RowSample> samples = new TreeMap<>();
     private final Map<Integer, Long> statedRows = new HashMap<>();
     private final Map<Integer, Double> heapBytes = new HashMap<>();
+    private final Map<Integer, ColumnExtent> extents = new HashMap<>();
     private final Set<Integer> outOfRangeColumns = new HashSet<>();
     private final List<Integer> sampled;
 
@@ -93,6 +99,7 @@ public final class AtomSketch implements Serializable {
                     heapBytes.merge(column, Math.rint(share * columns[column].heap().length), Double::sum);
                 }
             }
+            measure(columns, live);
             for (Measure measure : doubtful) {
                 long[] words = columns[measure.column()].words();
                 if (RowSets.count(RowSets.keep(live, row -> measure.isOutOfRange(words[row]))) > 0) {
@@ -107,6 +114,24 @@ public final class AtomSketch implements Serializable {
 
         public void close() {
             samples.put(split, sample.build());
+        }
+
+        /** Notes the columns' extents in some rows from all over the chunk. */
+        private void measure(WordColumn[] columns, long[] live) {
+            BitSet rows = BitSet.valueOf(live);
+            int step = 1 + rows.length() / MEASURED_ROWS;
+            long[] words = new long[MEASURED_ROWS];
+            for (int number = 0; number < columns.length; number++) {
+                WordColumn column = columns[number];
+                if (column != null) {
+                    int count = 0;
+                    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + step)) {
+                        words[count++] = column.heap() == null ? column.words()[row] : column.length(row);
+                    }
+                    var extent = ColumnExtent.of(words, count, column.nulls() != null, column.heap() != null);
+                    extents.merge(number, extent, ColumnExtent::union);
+                }
+            }
         }
 
         private void histogram(KeyHistogram histogram, WordColumn column, long[] live, boolean whole) {
@@ -141,6 +166,7 @@ public final class AtomSketch implements Serializable {
         samples.putAll(other.samples);
         other.statedRows.forEach((atom, rows) -> statedRows.merge(atom, rows, Long::sum));
         other.heapBytes.forEach((column, bytes) -> heapBytes.merge(column, bytes, Double::sum));
+        other.extents.forEach((column, extent) -> extents.merge(column, extent, ColumnExtent::union));
         outOfRangeColumns.addAll(other.outOfRangeColumns);
         return this;
     }
@@ -157,8 +183,12 @@ public final class AtomSketch implements Serializable {
                     .mapToDouble(column -> heapBytes.getOrDefault(column, 0.0))
                     .sum();
             double width = Long.BYTES * query.atom(atom).columns().size() + heap / Math.max(1, sample.rows());
+            var layout = new RecordLayout(
+                    query.atom(atom).columns(), new RowExtents(RowExtents.EMPTY.weights(), extents), 0);
+            double packed = layout.recordBytes() + (layout.needsHeap() ? heap / Math.max(1, sample.rows()) : 0);
             profiles.put(
-                    atom, new AtomStatistics(sample.rows(), statedRows.getOrDefault(atom, 0L), width, keys, sample));
+                    atom,
+                    new AtomStatistics(sample.rows(), statedRows.getOrDefault(atom, 0L), width, packed, keys, sample));
         }
         return profiles;
     }

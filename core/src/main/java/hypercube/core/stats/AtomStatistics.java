@@ -7,12 +7,18 @@ import java.util.List;
  *
  * @param statedRows its rows under the query's own filters alone, which the textbook cube would ship
  * @param rowBytes unpacked
+ * @param packedRowBytes with each column as narrow as its values allow, as in a tile or an index
  * @param histograms one for each of its keys; none if only its size is known
  */
 public record AtomStatistics(
-        double rows, double statedRows, double rowBytes, List<KeyHistogram> histograms, RowSample sample) {
+        double rows,
+        double statedRows,
+        double rowBytes,
+        double packedRowBytes,
+        List<KeyHistogram> histograms,
+        RowSample sample) {
     public static AtomStatistics ofSize(double rows) {
-        return new AtomStatistics(rows, rows, 0, List.of(), new RowSample(List.of(), new long[0], 0));
+        return new AtomStatistics(rows, rows, 0, 0, List.of(), new RowSample(List.of(), new long[0], 0));
     }
 
     public double distinct(int position) {
@@ -20,10 +26,10 @@ public record AtomStatistics(
     }
 
     AtomStatistics scaled(double fraction) {
-        return new AtomStatistics(rows * fraction, statedRows, rowBytes, histograms, sample);
+        return new AtomStatistics(rows * fraction, statedRows, rowBytes, packedRowBytes, histograms, sample);
     }
 
     AtomStatistics with(RowSample other) {
-        return new AtomStatistics(rows, statedRows, rowBytes, histograms, other);
+        return new AtomStatistics(rows, statedRows, rowBytes, packedRowBytes, histograms, other);
     }
 }

@@ -19,12 +19,6 @@ public final class KeyFilter implements Serializable {
         }
     }
 
-    public static KeyFilter of(long[] keys) {
-        var filter = empty(keys.length, Long.MAX_VALUE);
-        filter.addAll(keys, keys.length);
-        return filter;
-    }
-
     /** A filter for about so many keys. If that would take too many bytes, it lets more of the others through. */
     public static KeyFilter empty(double keys, long mostBytes) {
         return new KeyFilter(List.of(), 1 + (int) Math.min(Math.min(keys / 4, 1 << 30), mostBytes / Long.BYTES));

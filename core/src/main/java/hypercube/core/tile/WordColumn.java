@@ -69,8 +69,12 @@ public final class WordColumn implements Serializable {
         if (heap == null) {
             return words[row];
         }
-        long digest = length(row);
-        for (int at = offset(row), end = at + length(row); at < end; at++) {
+        return digest(heap, offset(row), length(row));
+    }
+
+    public static long digest(byte[] heap, int offset, int length) {
+        long digest = length;
+        for (int at = offset; at < offset + length; at++) {
             digest = (digest + heap[at]) * 0x9E3779B97F4A7C15L ^ digest >>> 29;
         }
         return digest;

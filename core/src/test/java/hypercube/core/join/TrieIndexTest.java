@@ -2,38 +2,41 @@ package hypercube.core.join;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import hypercube.core.query.Atom;
-import hypercube.core.query.JoinQuery;
 import hypercube.core.tile.ColumnarRows;
 import hypercube.core.tile.ParallelLoop;
+import hypercube.core.tile.RowExtents;
+import hypercube.core.tile.TileBlock;
+import hypercube.core.tile.TileBlockWriter;
+import hypercube.core.tile.TileRows;
 import hypercube.core.tile.WordColumn;
 import hypercube.core.tile.WordHash;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the random trials are too small for: many segments and threads, long runs, and a partition that is mostly a hub. */
 class TrieIndexTest {
     private static final int ROWS = 450_000;
+    private static final int BLOCK_ROWS = 65_536;
     private static final int ATOM = 1;
-    private static final IndexSchema SHAPE = new IndexSchema(
-            List.of(
-                    IndexSchema.IndexColumn.key(0),
-                    IndexSchema.IndexColumn.key(1),
-                    new IndexSchema.IndexColumn(2, IndexSchema.Kind.INTEGER)),
-            2,
-            true,
-            3,
-            List.of(),
-            null);
+    private static final RowOrder TWO_KEYS_AND_A_MEASURE = new RowOrder(0, List.of(0, 1, 2), 2, false, List.of(), null);
+    private static final RowOrder ONE_KEY = new RowOrder(0, List.of(0), 1, false, List.of(), null);
 
     /** With three keys, nearly all of the work is the sorting of three partitions. */
     @Test
@@ -42,52 +45,101 @@ class TrieIndexTest {
         var cores = new ParallelLoop(() -> {
             if (checks.incrementAndGet() > 1000) throw new CancellationException();
         });
-        assertThrows(CancellationException.class, () -> new TrieIndex(draw(3), ATOM, SHAPE, cores));
+        assertThrows(
+                CancellationException.class,
+                () -> new TrieIndex(schema(draw(3), TWO_KEYS_AND_A_MEASURE), null, bytes -> true, cores));
     }
 
     @Test
-    void refusesMoreKeysThanItsHashTableCanAddress() {
-        var refusal = assertThrows(
-                IllegalArgumentException.class,
-                () -> new KeyHashTable(new long[0], new int[] {0, 0}, 1 << 29, ParallelLoop.UNCANCELLABLE));
-        assertTrue(refusal.getMessage().contains("536,870,912 distinct keys"), refusal::getMessage);
+    void saysWhenItsRecordsWouldNotFitAnArray() {
+        TileRows some = schema(rowsOf(new SplittableRandom(1).longs(4000).toArray()), ONE_KEY)
+                .rows();
+        IntPredicate fits = copies -> {
+            var rows = new TileRows(
+                    () -> Collections.nCopies(copies, some.blocks().get(0)), new int[] {0}, 0, some.extents());
+            return new IndexSchema(rows, new IndexSchema.Contents(ATOM, ONE_KEY, List.of(0), List.of())).fitsArrays();
+        };
+        assertTrue(fits.test(59_000));
+        assertFalse(fits.test(60_000));
+        assertFalse(fits.test(1_100_000), "more rows than an int can count");
     }
 
     @Test
-    void anIndexOfUniqueKeysTakesNoMoreThanIsReservedForIt() throws IllegalAccessException, NoSuchFieldException {
-        var keys = new WordColumn(LongStream.range(0, ROWS).toArray(), null, null);
-        var shape = new IndexSchema(List.of(IndexSchema.IndexColumn.key(0)), 1, true, 1, List.of(), null);
-        var index =
-                new TrieIndex(new ColumnarRows(ROWS, new WordColumn[] {keys}), 0, shape, ParallelLoop.UNCANCELLABLE);
-        var table = KeyHashTable.class.getDeclaredField("table");
-        table.setAccessible(true);
-        long words = index.indexColumns[0].length + ((long[]) table.get(index.firstKeys)).length;
+    void anIndexOfUniqueKeysTakesNoMoreThanIsReservedForIt() {
+        IndexSchema schema = schema(rowsOf(LongStream.range(0, ROWS).toArray()), ONE_KEY);
+        TrieIndex index = build(schema);
+        assertTrue(index.records.length + Integer.BYTES * index.firstKeys.slots() <= schema.bytes());
+    }
 
-        var atom = new Atom("t", 0, List.of(new Atom.Key(0, 0)), List.of(0), true);
-        var query = new JoinQuery(List.of(atom, atom), List.of("key"), List.of(), List.of());
-        assertTrue(Long.BYTES * words + Integer.BYTES * index.rows.length <= ROWS * TrieIndex.rowBytes(query, 1));
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5, 7, 8})
+    void aRowTakesTheBytesThatItsValuesNeedAndThreeMore(int width) {
+        var random = new SplittableRandom(width);
+        int size = 600_000;
+        long[][] columns = new long[2][];
+        Arrays.setAll(
+                columns,
+                column -> random.longs(size)
+                        .map(word -> (word >> 64 - 8 * width) - 1_000_000_007)
+                        .toArray());
+        IndexSchema schema = schema(rowsOf(columns), ONE_KEY);
+        assertEquals(2 * width + 3, (double) schema.bytes() / size, 0.01);
+        assertEquals(digest(size, 2, (column, row) -> columns[column][row]), digest(build(schema), 2));
     }
 
     @Test
     void findsEachKeysRowsInOrder() {
-        for (int keys : new int[] {3, 20_000, 2_000_000}) {
+        for (int keys : new int[] {1, 3, 1500, 20_000, 2_000_000}) {
             ColumnarRows rows = draw(keys);
-            var index = new TrieIndex(rows, ATOM, SHAPE, ParallelLoop.UNCANCELLABLE);
+            TrieIndex index = build(schema(rows, TWO_KEYS_AND_A_MEASURE));
             int[] served = IntStream.range(0, ROWS)
                     .filter(row -> rows.masks()[row] >> ATOM != 0)
                     .toArray();
-            assertArrayEquals(served, IntStream.of(index.rows).sorted().toArray());
+            assertEquals(digest(served.length, 4, (column, at) -> rows.words(column)[served[at]]), digest(index, 4));
 
             int[] counts = new int[keys + 100];
-            IntStream.of(served).forEach(row -> counts[(int) rows.words(0)[row]]++);
-            long[] ranges = new long[counts.length];
-            long[] wanted =
-                    IntStream.range(0, counts.length).mapToLong(WordHash::index).toArray();
-            index.firstKeys.lookUp(wanted, wanted.length, ranges, new int[wanted.length]);
+            long[] weights = new long[counts.length];
+            for (int row : served) {
+                counts[(int) rows.words(0)[row]]++;
+                weights[(int) rows.words(0)[row]] += rows.weight(row);
+            }
+            long[] ranges = lookUp(index, LongStream.range(0, counts.length).toArray());
             for (int key = 0; key < counts.length; key++) {
                 assertEquals(counts[key], TrieIndex.length(ranges[key]));
-                checkRun(rows, index, key, TrieIndex.from(ranges[key]), TrieIndex.to(ranges[key]));
+                assertEquals(weights[key], index.weight(ranges[key]));
+                checkRun(index, key, TrieIndex.from(ranges[key]), TrieIndex.to(ranges[key]));
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void sortsDoublesOfEitherSign(int keys) {
+        var random = new SplittableRandom(keys);
+        long[] measures = random.doubles(ROWS, -1e3, 1e3)
+                .mapToLong(Double::doubleToLongBits)
+                .toArray();
+        var order = new RowOrder(keys - 1, List.of(0, 1).subList(1 - keys, 2), keys, true, List.of(), null);
+        TrieIndex index = build(schema(rowsOf(random.longs(ROWS, 0, 7000).toArray(), measures), order));
+        for (int at = 1; at < ROWS; at++) {
+            boolean beginsRun = keys == 1 && word(index, 0, at) != word(index, 0, at - 1);
+            assertTrue(beginsRun
+                    || Double.longBitsToDouble(word(index, 1, at - 1)) <= Double.longBitsToDouble(word(index, 1, at)));
+        }
+    }
+
+    /** After a loss, the parts that a cell has left are joined from smaller tiles, whose extents differ. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRowsPartDoesNotDependOnTheOtherRows(int sortedKeys) {
+        var partitioner = new SlicePartitioner(sortedKeys == 1, new BitSet(), 1, false);
+        var first = new RowOrder(0, List.of(0).subList(0, sortedKeys), sortedKeys, false, List.of(0), partitioner);
+        TrieIndex few = build(schema(rowsOf(LongStream.range(0, 200).toArray()), first));
+        TrieIndex borrowed = build(schema(rowsOf(LongStream.range(-ROWS, 200).toArray()), ONE_KEY));
+        for (PartRange parts : PartRange.ALL.divide(7)) {
+            assertArrayEquals(
+                    keysIn(few, parts).toArray(),
+                    keysIn(borrowed, parts).filter(key -> key >= 0).toArray());
         }
     }
 
@@ -114,14 +166,9 @@ class TrieIndexTest {
         long[] keys = IntStream.range(0, 2 * count)
                 .mapToLong(row -> scrambledTo(wanted[row * 7 % count]))
                 .toArray();
-        var column = new WordColumn(keys, null, null);
-        var index = new TrieIndex(
-                new ColumnarRows(keys.length, new WordColumn[] {column, column, column}),
-                ATOM,
-                SHAPE,
-                ParallelLoop.UNCANCELLABLE);
-        long[] ranges = new long[wanted.length];
-        index.firstKeys.lookUp(wanted, wanted.length, ranges, new int[wanted.length]);
+        TrieIndex index = build(schema(rowsOf(keys, keys, keys), TWO_KEYS_AND_A_MEASURE));
+        long[] ranges = lookUp(
+                index, LongStream.of(wanted).map(TrieIndexTest::scrambledTo).toArray());
         for (int key = 0; key < wanted.length; key++) {
             assertEquals(key < count ? 2 : 0, TrieIndex.length(ranges[key]));
         }
@@ -134,22 +181,84 @@ class TrieIndexTest {
         return word ^ word >>> 33;
     }
 
-    private static void checkRun(ColumnarRows rows, TrieIndex index, long key, int from, int to) {
-        for (int start = from, end = from; start < to; start = end) {
-            while (end < to && index.indexColumns[1][end] == index.indexColumns[1][start]) {
-                end++;
-            }
-            assertTrue(end == to || index.indexColumns[1][start] < index.indexColumns[1][end]);
-            for (int at = start; at < end; at++) {
-                int row = index.rows[at];
-                assertEquals(key, rows.words(0)[row]);
-                assertEquals(WordHash.index(rows.words(1)[row]), index.indexColumns[1][at]);
-                assertEquals(rows.words(2)[row], TrieIndex.value(index.indexColumns[2][at]));
-                assertTrue(at == start
-                        || end - start <= TrieIndex.SHORT_RUN
-                        || index.indexColumns[2][at - 1] <= index.indexColumns[2][at]);
-            }
+    private static void checkRun(TrieIndex index, long key, int from, int to) {
+        long[] previous = {Long.MIN_VALUE};
+        for (int at = from; at < to; at++) {
+            assertEquals(key, word(index, 0, at));
+            long[] own = {word(index, 1, at), word(index, 2, at)};
+            assertTrue(Arrays.compare(previous, own) <= 0);
+            previous = own;
         }
+    }
+
+    /** Probes the index with one batch, whose tuples are the rows of an atom that has these keys in this order. */
+    private static long[] lookUp(TrieIndex index, long[] wanted) {
+        var outer = new AtomTrie(0, new RowOrder(RowOrder.NO_COLUMN, List.of(), 0, false, List.of(), null));
+        outer.index = build(schema(rowsOf(wanted), outer.order));
+        var inner = new AtomTrie(1, ONE_KEY);
+        inner.index = index;
+        var batch = new TupleBatch(null, 2, wanted.length);
+        Arrays.setAll(batch.blank(0), TrieIndex::single);
+        batch.size = wanted.length;
+        new IndexProbe(new TupleValue(outer, 0, TupleValue.Kind.KEY), inner, 0, wanted.length).apply(batch);
+        long[] ranges = new long[wanted.length];
+        for (int i = 0; i < batch.size; i++) {
+            ranges[TrieIndex.from(batch.ranges(0)[i])] = batch.ranges(1)[i];
+        }
+        return ranges;
+    }
+
+    private static LongStream keysIn(TrieIndex index, PartRange parts) {
+        long range = index.of(parts);
+        return IntStream.range(TrieIndex.from(range), TrieIndex.to(range))
+                .mapToLong(at -> word(index, 0, at))
+                .sorted();
+    }
+
+    private static long word(TrieIndex index, int column, int position) {
+        return index.layout.column(column).words().get(index.records, position);
+    }
+
+    private static long digest(TrieIndex index, int columns) {
+        return digest(index.size, columns, (column, at) -> word(index, column, at));
+    }
+
+    /** The same for the same rows in any order. */
+    private static long digest(int rows, int columns, ToLongBiFunction<Integer, Integer> word) {
+        return IntStream.range(0, rows)
+                .mapToLong(row -> IntStream.range(0, columns)
+                        .mapToLong(column -> word.applyAsLong(column, row))
+                        .reduce(0, (hash, next) -> WordHash.route(hash + next)))
+                .sum();
+    }
+
+    private static TrieIndex build(IndexSchema schema) {
+        return new TrieIndex(schema, null, bytes -> true, ParallelLoop.UNCANCELLABLE);
+    }
+
+    private static IndexSchema schema(ColumnarRows rows, RowOrder order) {
+        int[] columns = IntStream.range(0, rows.columns().length).toArray();
+        int[] all = IntStream.range(0, rows.size()).toArray();
+        List<TileBlock> blocks = IntStream.iterate(0, from -> from < all.length, from -> from + BLOCK_ROWS)
+                .mapToObj(from -> new TileBlockWriter()
+                        .write(0, rows, columns, all, rows.masks(), from, Math.min(all.length, from + BLOCK_ROWS)))
+                .map(bytes -> TileBlock.of(bytes, 0))
+                .toList();
+        return new IndexSchema(
+                new TileRows(() -> blocks, columns, 1L << ATOM, RowExtents.of(blocks, columns)),
+                new IndexSchema.Contents(
+                        ATOM, order, IntStream.of(columns).boxed().toList(), List.of()));
+    }
+
+    private static ColumnarRows rowsOf(long[]... columns) {
+        int size = columns[0].length;
+        return new ColumnarRows(
+                size,
+                Arrays.stream(columns)
+                        .map(words -> new WordColumn(words, null, null))
+                        .toArray(WordColumn[]::new),
+                LongStream.generate(() -> 1L << ATOM).limit(size).toArray(),
+                null);
     }
 
     private static ColumnarRows draw(int keys) {
@@ -159,8 +268,13 @@ class TrieIndexTest {
         WordColumn[] columns = {
             new WordColumn(first, null, null),
             new WordColumn(random.longs(ROWS, -5, 25).toArray(), null, null),
-            new WordColumn(random.longs(ROWS, -1000, 1000).toArray(), null, null)
+            new WordColumn(random.longs(ROWS, -1000, 1000).toArray(), null, null),
+            new WordColumn(random.longs(ROWS).toArray(), null, null)
         };
-        return new ColumnarRows(ROWS, columns, random.longs(ROWS, 1, 4).toArray(), null);
+        return new ColumnarRows(
+                ROWS,
+                columns,
+                random.longs(ROWS, 1, 4).toArray(),
+                random.longs(ROWS, 1, 300).toArray());
     }
 }

@@ -3,6 +3,7 @@ package hypercube.core.schedule;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import hypercube.core.join.PartRange;
 import hypercube.core.shuffle.Slice;
 import hypercube.core.tile.WordHash;
 import java.util.Optional;
@@ -36,8 +37,21 @@ class FetchGroupQueueTest {
         assertTrue(cheaper > 0);
     }
 
+    @Test
+    void aPieceThatHoldsAHeavyKeyIsCutForAllCores() {
+        long cut = LongStream.range(0, 300)
+                .parallel()
+                .mapToObj(seed -> Shuffle.draw(new Random(WordHash.route(seed))))
+                .flatMap(Optional::stream)
+                .filter(shuffle -> shuffle.plan().outOfCoreSlices() == 1)
+                .filter(shuffle -> waiting(new FetchGroupQueue(shuffle.plan(), shuffle.totals(), 1, 4))
+                        .anyMatch(slice -> slice.parts().to() == PartRange.COUNT / 4))
+                .count();
+        assertTrue(cut > 0);
+    }
+
     private static boolean isTailCheaper(Shuffle shuffle) {
-        var groups = new FetchGroupQueue(shuffle.plan(), shuffle.totals(), 2);
+        var groups = new FetchGroupQueue(shuffle.plan(), shuffle.totals(), 2, 1);
         if (groups.unattended().isEmpty()) {
             return false;
         }
@@ -49,11 +63,11 @@ class FetchGroupQueueTest {
     }
 
     private static boolean isCutForOneRowLess(Shuffle shuffle) {
-        var fine = new FetchGroupQueue(shuffle.plan(), shuffle.totals(), 2);
+        var fine = new FetchGroupQueue(shuffle.plan(), shuffle.totals(), 2, 1);
         if (fine.unattended().isEmpty() || fine.cut(fine.get(0), Long.MAX_VALUE, TAKERS, 1) == 1) {
             return false;
         }
-        var coarse = new FetchGroupQueue(shuffle.plan(), shuffle.totals(), 2);
+        var coarse = new FetchGroupQueue(shuffle.plan(), shuffle.totals(), 2, 1);
         int parts = coarse.cut(coarse.get(0), fine.owedRows() - coarse.owedRows() - 1, TAKERS, 1);
         assertTrue(parts == 1 || coarse.owedRows() < fine.owedRows());
         assertEquals(shuffle.coveredOnce(waiting(fine)), shuffle.coveredOnce(waiting(coarse)));

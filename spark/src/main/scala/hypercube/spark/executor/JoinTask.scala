@@ -4,7 +4,7 @@ import scala.annotation.tailrec
 import scala.concurrent.duration.FiniteDuration
 import scala.util.Try
 
-import hypercube.core.join.{JoinOrder, TrieIndex}
+import hypercube.core.join.JoinOrder
 import hypercube.core.query.JoinQuery
 import hypercube.core.schedule.{RunPacer, SchedulerReply, TaskAttempt}
 import hypercube.core.shuffle.{FetchManifest, TileBuffer, TileSchema}
@@ -118,7 +118,7 @@ final class JoinTask private (
       new TileBuffer(
         manifest,
         descriptor.schemas,
-        runtime.memory.capped(descriptor.cellBytes.min(TrieIndex.MAX_BYTES)),
+        runtime.memory.capped(descriptor.cellBytes),
         () => runtime.storage.scratchFile())
     val breakable = new BreakableFetchLimit(descriptor.breakableRows, round.server)
     new TileFetcher(

@@ -49,8 +49,10 @@ private final class ParallelSliceJoiner(
   /** The rows of a run of slices. The run before must have been ended. */
   def rows(buffer: TileBuffer, slices: Seq[Slice]): Iterator[InternalRow] = {
     val most = if (cores == 1) 1 else SlicesPerCore * cores / slices.size
-    run = Some(new Run(buffer, if (most > 1) slices.flatMap(own.divide(buffer, _, most)) else slices))
-    run.get
+    stages(slices).flatMap { stage =>
+      run = Some(new Run(buffer, if (most > 1) stage.flatMap(own.divide(buffer, _, most)) else stage))
+      run.get
+    }
   }
 
   /** Returns when nothing here uses the run's tiles any more. A run that was not read to its end must be the last. */
@@ -150,6 +152,16 @@ private object ParallelSliceJoiner {
   private val BatchesPerCore = 4
   private val BatchBytes = 64 << 10
   private val RowOverheadBytes = 64
+
+  /**
+   * Cuts a run wherever a slice may have to wait for the memory of the one before. If the task's thread waited so while
+   * extra threads held that memory, it would not read their rows, and they would never finish.
+   */
+  private def stages(slices: Seq[Slice]): Iterator[Seq[Slice]] = Iterator.unfold(slices) { rest =>
+    rest.headOption.map { first =>
+      rest.span(slice => if (first.sharesIndexes) slice.hasRegionsOf(first) else !slice.sharesIndexes)
+    }
+  }
 
   private sealed trait Message
   private final case class Rows(rows: Array[InternalRow]) extends Message

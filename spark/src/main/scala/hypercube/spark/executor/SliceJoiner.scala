@@ -25,10 +25,11 @@ private final class SliceJoiner(
     with AutoCloseable {
   private lazy val join = new LocalJoin(descriptor.query, descriptor.order, this, descriptor.batchRows)
   private lazy val output = OutputProjector(descriptor.tuples, descriptor.totals, descriptor.batchRows, join)
+  private val cores = math.min(descriptor.cores, runtime.cores)
   private var runner: SliceRunner = _
 
   def divide(buffer: TileBuffer, slice: Slice, most: Int): Seq[Slice] =
-    SliceRunner.divide(buffer, slice, join, most).asScala.toSeq
+    SliceRunner.divide(buffer, slice, join, cores, most).asScala.toSeq
 
   /** The rows of the slices that `take` gives, until it gives none. */
   def rows(buffer: TileBuffer, take: () => Option[Slice]): Iterator[InternalRow] =
@@ -52,13 +53,15 @@ private final class SliceJoiner(
 
   @tailrec private def advance(buffer: TileBuffer, take: () => Option[Slice]): Boolean =
     runner != null && runner.next() || {
-      close()
       take() match {
-        case None => false
+        case None =>
+          close()
+          false
         case Some(slice) =>
+          if (runner != null && !runner.continueWith(slice)) close()
           stopIfCancelled()
-          pulse()
-          runner = new SliceRunner(buffer, slice, join, math.min(descriptor.cores, runtime.cores))
+          yieldToOthers()
+          if (runner == null) runner = new SliceRunner(buffer, slice, join, cores)
           advance(buffer, take)
       }
     }
