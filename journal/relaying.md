@@ -31,3 +31,52 @@ Routing frames anew would need numbers from end to end, and a buffer to put them
 The link's own numbers then drop the copies and keep the order. A detour that has worked is kept for 30 s.
 
 After eight tries one end is given up. If a third member has answered that it cannot reach the peer either, that is the peer. If none has answered at all, it is the sender.
+
+## Survivors and tiles
+
+A task asks one relay in its row for each column's survivors, and the relay gathers them. Tiles are asked for mapper by mapper, in answers of about 1 MB, and a relay has two requests
+to a mapper in flight. A piece of more than 4 MB is fetched directly. So tiles need only 2√N peers, but **still a request for each mapper**. Gathering those would make every request in a batch wait for its slowest mapper, and was not built.
+
+Whatever a relay fails to bring is fetched directly. Answers are whole or absent, so no row reaches a cell twice.
+
+## The driver
+
+A single cell had the driver ask every executor for the size of its strings, and tell each to drop the cell's files. The sizes now go up the tree, and only the executors that ran the cell are told to drop it.
+Spark's cleaner still tells every executor of each broadcast that it removes, whenever the driver collects garbage, which probably explains the spread below. A shuffle's removal, a grid's passes,
+and survivors that are read in place also still cost the driver a message for each executor or shard.
+
+## Measured
+
+Local executors of one core, on 8 cores of a machine whose load was 50 to 150, so the counts mean more than the times. One query, a ring over 12,000 rows in 2N shards that ends in a single cell, ran 10 to 30 times, one at a time, and each answer was checked.
+The figures are the kernel's, from `ss`, and each is of one run. A message is two TCP segments with data: itself and its receipt.
+
+| Messages for each query and executor, at N = | 4 | 8 | 16 | 32 |
+|---|--:|--:|--:|--:|
+| db1bdbe5 | 71 | 162 | 336 | 656 |
+| The tree and batching alone | 44 | 65 | 93 | |
+| And twins relayed | 39 | 52 | 64 | |
+| All of the above changes, without relaying | 48 | 72 | | 97 |
+| All, with relaying | | 57 | 70 | 85 |
+
+The last two rows include the strings' sizes, which used to be the driver's messages.
+
+| At N = 32 | db1bdbe5 | Without relaying | With |
+|---|--:|--:|--:|
+| Connections between the executors' peer ports | 992 | 992 | 308 |
+| Those between their block ports, after a grid | 758 | 801 | 380 |
+| Bytes on the wire for each query, in thousands | 8,329 | 1,129 | 1,083 and 1,046 |
+| The executors' CPU seconds for each query | 6.7 | 3.4 | 4.1 and 3.6 |
+| Segments that the driver sends for each query, Spark's own included | 391 | 112 | 249 and 247 |
+
+On so little data nearly all the gain is the tree's. Relaying at 32 saves connections and no CPU, so it begins above that. Its cost on large data, where it nearly doubles the bytes, was not measured.
+
+## `network_bytes`
+
+At N = 32 the kernel counted 44 times what db1bdbe5 reported. Each message is now charged with an envelope. The first guess, 290 bytes from the headers, left the kernel 1.3 to 1.4 times higher, and 385 left it at 1.11 to 1.22.
+With 420 it is at 1.13 for N = 32. `faults/run ledger` has a path with few survivors for this.
+
+A tiny grid still misses: the kernel counts 1.06 times the report at N = 4, 1.17 at 16, and at 32 1.46 with relaying and 1.9 without (5.5 before). The likely reason is the tasks' code, which executors pass to each other over the same ports.
+
+## What is not known
+
+Nothing has run on real machines. The limits of 16 messages, 1.5 s and 1 MB were not raced. With relaying forced on four machines, `faults/run layouts` kept all 37 checks through a cut link, a closed peer port and a frozen executor.

@@ -80,7 +80,7 @@ object PeerEndpoint {
   private val HeaderBytes = 5
 
   /** What Spark's RPC, TCP and IP add to a message and its answer. It was measured: see journal/relaying.md. */
-  val EnvelopeBytes: Int = 385
+  val EnvelopeBytes: Int = 420
 
   /** If the port is taken, the next ones are tried, as for Spark's own. */
   val PortSetting = "spark.hypercube.peerPort"
