@@ -88,4 +88,4 @@ We planted twelve faults, one at a time: the two zeros, a sum's carry, a string'
 an eager range bound, the order of spilled groups, a null beside 0, and `max_by`'s ties. The first 300 queries found ten. They missed the carry and the segment's end, so `AggregationTest` has cases
 that fail with each of those.
 
-With pipelines on, the query fuzzer passed 400 seeds and 480 layered queries.
+With pipelines on, the query fuzzer passed 400 seeds and 720 layered queries, of which 240 ran with shards grouped in segments.

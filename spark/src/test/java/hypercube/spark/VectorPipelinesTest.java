@@ -51,6 +51,7 @@ class VectorPipelinesTest {
                 "SELECT payer, share FROM " + SHARES + " WHERE large > 0",
                 "SELECT * FROM " + SHARES + " WHERE large > 0 AND share > 90",
                 "SELECT nullif(large, 0) * share FROM " + SHARES + " WHERE large <> 3",
+                "SELECT latest * code FROM (SELECT max(id) FILTER (WHERE amount > 50) AS latest, int(if(max(amount) > 50, '1', payer)) AS code, count(*) AS n FROM pays GROUP BY payer) WHERE n <> 3",
                 "SELECT /*+ BROADCAST(rates) */ payer, share FROM " + SHARES
                         + " LEFT SEMI JOIN rates ON large = rate + 1"
             })
