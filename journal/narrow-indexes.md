@@ -96,6 +96,21 @@ The new memory model changed a plan in the scheduler's simulation, and one of it
 cell in one piece, which was one slice on a slow machine while its other cores stood idle. The old plan had the same piece. Such a piece now gets a slice for
 every two mean pieces that it holds, up to the number of cores.
 
+## What it costs small cells
+
+The 13 reference queries ran over 2 million transfers on plain Spark with the extension, old and new side by side, and gave the same rows.
+This is the CPU time of Java's threads in the fourth run of each.
+
+| Seconds | 01 | 02 | 03 | 04 | 05 | 06 | 07 | 08 | 09 | 10 | 11 | 12 | 13 | All |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Old | 1.40 | 1.85 | 1.61 | 1.63 | 1.78 | 1.15 | 1.10 | 2.43 | 1.22 | 1.68 | 0.79 | 0.85 | 1.13 | 18.6 |
+| New | 1.50 | 2.24 | 1.57 | 1.73 | 1.86 | 1.19 | 1.17 | 2.41 | 1.30 | 1.87 | 0.78 | 0.84 | 1.16 | 19.5 |
+
+**They were to be no slower, and they are 5% slower.** Query 02 lost 12 to 21% in four comparisons, and query 10 lost 7 to 19%. First runs lose more: 34.7 s against 29.3.
+The profile of those two blames the building of indexes that are sorted by a measure. Whole records are moved three times, the blocks are unpacked more often, and short runs are now sorted too.
+A logarithmic digit for amounts, mending only the rows that move, and a quicker unpacking of whole blocks together took 07 from 25% slower to 7%. They did little for 02.
+The night's single cells now pack their rows before indexing them, and were not timed.
+
 ## Not done
 
 - The kernel is at three times its roofline. A third of its time is indexing, and a quarter is lookups.
