@@ -307,6 +307,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Where the heap went](memory.md)
 - [Moving executors between gateways](moving-executors.md)
 - [Plain names](names.md)
+- [Narrow indexes, and one region at a time](narrow-indexes.md)
 - [In which order a night runs its queries](night-order.md)
 - [The night runner: a thin client that trusts only published folders](night-runner.md)
 - [What a night's queries share](night-sharing.md)
@@ -339,4 +340,5 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Keeping the daemons alive, and quick to notice silence](supervising.md)
 - [One queue for all tests](test-suite.md)
 - [The tile shuffle, and an estimate that is exact](tile-shuffle.md)
+- [Groups, sorts and windows over batches](vector-grouping.md)
 - [What four withdrawals cost the night](withdrawals.md)
