@@ -48,3 +48,6 @@ agrees, no schedule reaches 15 minutes, and clusters must become cheaper to star
 ## What the change found
 
 `UserRegistryTest` passed only after another class had started a Spark in its JVM. It now starts its own.
+
+`StatementFuzzTest` crashed its JVM in `check_shared_class_file_load_hook`: Jazzer's agent met a class-data archive. It could pass if it
+started before the archive was ready. The fuzz tests now get no archive.
