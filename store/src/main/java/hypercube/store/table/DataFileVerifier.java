@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.commons.io.function.IOConsumer;
 import org.apache.spark.sql.types.StructType;
@@ -130,6 +131,16 @@ public final class DataFileVerifier {
         } finally {
             outcomes.forEach(outcome -> outcome.cancel(false));
             threads.shutdown();
+            awaitEnd(threads);
+        }
+    }
+
+    /** A verification may be writing a checksum file, and must not outlive its caller unless that is interrupted. */
+    private static void awaitEnd(ExecutorService threads) {
+        try {
+            threads.awaitTermination(1, TimeUnit.MINUTES);
+        } catch (InterruptedException interrupted) {
+            Thread.currentThread().interrupt();
         }
     }
 }
