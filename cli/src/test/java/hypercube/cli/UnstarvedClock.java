@@ -1,26 +1,32 @@
 package hypercube.cli;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.commons.lang3.StringUtils;
 
 /**
  * The time that a process has had. It is real time while the process runs or sleeps, and stands still to the extent
- * that its threads wait for a core. So a limit by this clock does not depend on what else the machine does.
+ * that other processes keep it from its cores. On a quiet machine it is real time.
  */
 final class UnstarvedClock {
     private record ThreadTime(long ranNanos, long queuedNanos) {}
 
     private final Path threads;
+    private final int cores;
     private Map<Path, ThreadTime> seen;
     private long seenAtNanos = System.nanoTime();
     private double elapsedNanos;
 
     UnstarvedClock(Process process) throws IOException {
         threads = Path.of("/proc", String.valueOf(process.pid()), "task");
+        String status = Files.readString(threads.resolveSibling("status"));
+        String mask = StringUtils.substringBetween(status, "Cpus_allowed:", "\n");
+        cores = new BigInteger(mask.strip().replace(",", ""), 16).bitCount();
         seen = read();
     }
 
@@ -35,7 +41,9 @@ final class UnstarvedClock {
             ran += thread.getValue().ranNanos - before.ranNanos;
             queued += thread.getValue().queuedNanos - before.queuedNanos;
         }
-        elapsedNanos += (nowNanos - seenAtNanos) * (queued == 0 ? 1 : ran / (ran + queued));
+        double passed = nowNanos - seenAtNanos;
+        double couldHaveRun = Math.min(ran + queued, passed * cores);
+        elapsedNanos += ran >= couldHaveRun ? passed : passed * ran / couldHaveRun;
         seen = now;
         seenAtNanos = nowNanos;
         return Duration.ofNanos((long) elapsedNanos);
