@@ -267,6 +267,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Batches, the order of the loops, and sums](batches.md)
 - [Bounds, however they are spelled](bounds.md)
 - [What a reduced query promises before its first pass](ceilings.md)
+- [A check of the relays, the confirmed lead, the checksums and the narrow indexes](check-of-relays-and-checksums.md)
 - [The check of the first fixes after the audit](check-of-the-first-fixes.md)
 - [The check of the fourth fixes after the audit](check-of-the-fourth-fixes.md)
 - [The check of the last fixes after the audit](check-of-the-last-fixes.md)

@@ -51,3 +51,9 @@ agrees, no schedule reaches 15 minutes, and clusters must become cheaper to star
 
 `StatementFuzzTest` crashed its JVM in `check_shared_class_file_load_hook`: Jazzer's agent met a class-data archive. It could pass if it
 started before the archive was ready. The fuzz tests now get no archive.
+
+`SavedStoresTest` met a draft of a checksum file that vanished as it was listed. After one file had failed its verification, the threads for
+the others went on writing. `DataFileVerifier` now waits for them.
+
+`AwkwardNightsTest` counts its 20 s by `UnstarvedClock`. The first version left out all time in which the night's threads waited for a core. A second
+reader found that looser, since the night's own threads cause such waiting too. It now leaves out only what other processes take.

@@ -91,7 +91,8 @@ object CompiledExpression {
     /** Reading a column may fail too, for a row in which Spark's code would not read it. */
     private def value(expression: Expression): VectorExpression = {
       val generated = new GeneratedExpression(expression, partition, checkCancelled)
-      if (isRepeatable(expression)) new WithFallback(new Tentative(kernels.compile(expression)), generated) else generated
+      if (isRepeatable(expression)) new WithFallback(new Tentative(kernels.compile(expression)), generated)
+      else generated
     }
 
     /** A user's function may do more than give a value, so it is called just when Spark would call it. */
