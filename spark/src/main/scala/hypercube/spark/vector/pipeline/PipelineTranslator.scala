@@ -6,6 +6,7 @@ import hypercube.core.vector.stream.UnionOperator
 import hypercube.spark.inplace.{KnownPartitioningExec, ShardUnionExec}
 import hypercube.spark.vector.expression.CompiledExpression
 import hypercube.spark.vector.grouping.{GroupingStep, GroupingTranslator, OperatorChain}
+import hypercube.spark.vector.joining.JoinTranslator
 import org.apache.spark.sql.catalyst.expressions.{Expression, UserDefinedExpression}
 import org.apache.spark.sql.execution._
 import org.apache.spark.sql.execution.aggregate.BaseAggregateExec
@@ -22,7 +23,7 @@ private object PipelineTranslator {
   }
 
   private def step(plan: SparkPlan): Option[Either[String, PipelineStep]] =
-    streaming.lift(plan).map(Right(_)).orElse(grouping(plan))
+    streaming.lift(plan).map(Right(_)).orElse(grouping(plan)).orElse(joining(plan))
 
   private val streaming: PartialFunction[SparkPlan, PipelineStep] = {
     case FilterExec(condition, child) => PipelineStep.above(child, OperatorChain.filter(condition, child.output))
@@ -33,6 +34,9 @@ private object PipelineTranslator {
     case union: ShardUnionExec =>
       PipelineStep(union.children, paysForBatches = false, () => (rows, _, _) => new UnionOperator(rows.asJava))
   }
+
+  private def joining(plan: SparkPlan): Option[Either[String, PipelineStep]] =
+    JoinTranslator.translate(plan).map(_.map(step => PipelineStep(step.inputs, step.savesWork, step.prepare)))
 
   private def grouping(plan: SparkPlan): Option[Either[String, PipelineStep]] = {
     def asStep(paysForBatches: Boolean)(translated: Either[String, GroupingStep]) =

@@ -1,0 +1,20 @@
+package hypercube.spark.vector.joining
+
+import hypercube.core.vector.ValueKind
+import hypercube.spark.vector.ValueKinds
+import hypercube.spark.vector.grouping.OperatorChain
+import org.apache.spark.sql.catalyst.expressions.{Attribute, AttributeReference, Expression}
+
+/** One input of a join, with its computed keys as further columns. */
+private final case class KeyedInput(own: Seq[Attribute], keys: Seq[Expression]) {
+  private val computed = keys.filterNot(key => own.exists(key.semanticEquals)).toList
+
+  val columns: Seq[Attribute] = own ++ computed.map(key => AttributeReference("key", key.dataType)())
+
+  val keyColumns: Array[Int] =
+    keys.map(key => (own ++ computed).indexWhere(key.canonicalized == _.canonicalized)).toArray
+
+  val projection: OperatorChain = OperatorChain.project(own ++ computed, own)
+
+  def kinds: java.util.List[ValueKind] = ValueKinds.ofAll(columns.map(_.dataType))
+}
