@@ -27,6 +27,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Rows have a key, two values and a payload. More seeds: {@code -Dseeds=2000}. */
+@Tag("slow")
 class HashJoinTest {
     private static final int WIDTH = 4;
     private static final List<Object> NULLS = Collections.nCopies(WIDTH, null);
