@@ -342,4 +342,5 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [One queue for all tests](test-suite.md)
 - [The tile shuffle, and an estimate that is exact](tile-shuffle.md)
 - [Groups, sorts and windows over batches](vector-grouping.md)
+- [Joins as vector operators](vector-joins.md)
 - [What four withdrawals cost the night](withdrawals.md)
