@@ -341,6 +341,7 @@ Each entry says how the bug showed, what caused it, how it was fixed, which test
 - [Keeping the daemons alive, and quick to notice silence](supervising.md)
 - [One queue for all tests](test-suite.md)
 - [The tile shuffle, and an estimate that is exact](tile-shuffle.md)
+- [Timing the build with narrow indexes](timing-the-narrow-indexes.md)
 - [Groups, sorts and windows over batches](vector-grouping.md)
 - [Joins as vector operators](vector-joins.md)
 - [What four withdrawals cost the night](withdrawals.md)
