@@ -57,3 +57,9 @@ the others went on writing. `DataFileVerifier` now waits for them.
 
 `AwkwardNightsTest` counts its 20 s by `UnstarvedClock`. The first version left out all time in which the night's threads waited for a core. A second
 reader found that looser, since the night's own threads cause such waiting too. It now leaves out only what other processes take.
+
+## The first whole run
+
+It took 28 minutes 41 seconds and 549 minutes of processor time, for 2,959 tests, with other work beside it for about half of that time. Three failed: the two above, and the
+check of formatting. So 32 cores need over 17 minutes however the jobs are packed, and **the aim of 15 is missed**. `faults/cancellation` had failed once on four
+cores that others were using, with 0.29 cores busy against its limit of 0.25. It passed on twelve of its own, which it keeps; we did not find what had kept running.
